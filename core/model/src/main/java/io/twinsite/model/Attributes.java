@@ -80,22 +80,22 @@ public final class Attributes {
 
     /** Like {@link #withAttribute}, with {@code json} in UTF-8. */
     public Attributes withAttributeBytes(String name, byte[] json) {
-        return withAttributeBytes(name, json, 0, json.length);
+        var writer = new ByteWriter(encoded.length + name.length() + json.length + MIN_PREFIX_BYTES);
+        writeWithAttribute(name, json, 0, json.length, writer);
+        // A typical new attribute fills the initial capacity exactly, and needs no second copy.
+        return new Attributes(
+                writer.getBuffer().length == writer.getSize() ? writer.getBuffer() : writer.toByteArray());
     }
 
-    public Attributes withAttributeBytes(String name, byte[] jsonBuffer, int jsonOffset, int jsonBytes) {
+    /** Writes the encoding of a result of {@link #withAttributeBytes}, without its length. */
+    public void writeWithAttribute(String name, byte[] jsonBuffer, int jsonOffset, int jsonBytes, ByteWriter writer) {
         int offset = findEntryOffset(name);
         int startOffset = offset == NOT_FOUND ? findInsertionOffset(name) : offset;
         int endOffset = offset == NOT_FOUND ? startOffset : getEndOffset(offset);
-        int retainedBytes = encoded.length - (endOffset - startOffset);
-        var writer = new ByteWriter(retainedBytes + name.length() + jsonBytes + MIN_PREFIX_BYTES);
         writer.writeRaw(encoded, 0, startOffset);
         writer.writeString(name);
         writer.writeBytes(jsonBuffer, jsonOffset, jsonBytes);
         writer.writeRaw(encoded, endOffset, encoded.length - endOffset);
-        // A typical attribute fills the initial capacity exactly, and needs no second copy.
-        return new Attributes(
-                writer.getBuffer().length == writer.getSize() ? writer.getBuffer() : writer.toByteArray());
     }
 
     public Attributes withoutAttribute(String name) {

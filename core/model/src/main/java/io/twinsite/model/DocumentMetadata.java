@@ -18,7 +18,8 @@ public record DocumentMetadata(
         boolean deleted,
         long cas,
         long changeSequence,
-        Attributes localAttributes) {
+        Attributes localAttributes)
+        implements Metadata {
     /** Stands for a key that has neither a document nor a tombstone. */
     public static final DocumentMetadata ABSENT =
             new DocumentMetadata(Version.NONE, VersionVector.EMPTY, true, 0, 0, Attributes.EMPTY);
@@ -52,16 +53,37 @@ public record DocumentMetadata(
                 state == LIVE_WITH_INHERITED_ATTRIBUTES ? Attributes.INHERITED : attributes);
     }
 
-    public void writeTo(ByteWriter writer) {
-        vector.writeTo(writer);
-        writer.writeByte(version.site().getId());
-        writer.writeVarLong(version.timestamp() - vector.getEntry(version.site()));
-        writer.writeByte(encodeState(deleted, inheritsAttributes()));
-        writer.writeVarLong(cas - version.timestamp());
-        writer.writeVarLong(changeSequence);
+    @Override
+    public long timestamp() {
+        return version.timestamp();
+    }
+
+    @Override
+    public Site site() {
+        return version.site();
+    }
+
+    @Override
+    public long getVectorEntry(Site entrySite) {
+        return vector.getEntry(entrySite);
+    }
+
+    @Override
+    public int getLocalAttributeBytes() {
+        return localAttributes.getSizeBytes();
+    }
+
+    @Override
+    public void writeLocalAttributes(ByteWriter writer) {
         (inheritsAttributes() ? Attributes.EMPTY : localAttributes).writeTo(writer);
     }
 
+    @Override
+    public DocumentMetadata toMetadata() {
+        return this;
+    }
+
+    @Override
     public boolean inheritsAttributes() {
         return localAttributes.isInherited();
     }

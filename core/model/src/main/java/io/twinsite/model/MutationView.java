@@ -135,9 +135,17 @@ public final class MutationView {
         return key;
     }
 
+    public long getTimestamp() {
+        return timestamp;
+    }
+
+    public Site getSite() {
+        return isWest ? Site.WEST : Site.EAST;
+    }
+
     /** The compiler removes the allocation unless the caller keeps the result. */
     public Version getVersion() {
-        return new Version(timestamp, isWest ? Site.WEST : Site.EAST);
+        return new Version(timestamp, getSite());
     }
 
     /** The compiler removes the allocation unless the caller keeps the result. */

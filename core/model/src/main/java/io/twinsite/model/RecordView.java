@@ -245,9 +245,13 @@ public final class RecordView {
                 isDeleted(),
                 cas,
                 changeSequence,
-                inheritsAttributes()
-                        ? Attributes.INHERITED
-                        : Attributes.copyOf(getBuffer(), localAttributesOffset, getLocalAttributeBytes()));
+                decodeLocalAttributes());
+    }
+
+    Attributes decodeLocalAttributes() {
+        return inheritsAttributes()
+                ? Attributes.INHERITED
+                : Attributes.copyOf(getBuffer(), localAttributesOffset, getLocalAttributeBytes());
     }
 
     public Document decodeDocument() {
@@ -295,7 +299,7 @@ public final class RecordView {
         hasKeyScanHash = false;
     }
 
-    // The counterpart of DocumentMetadata.writeTo.
+    // The counterpart of Metadata.writeTo.
     private void readMetadata() {
         metadataOffset = reader.getPosition();
         eastTimestamp = reader.readLong();

@@ -12,14 +12,14 @@ public final class RecordWriter {
     private RecordWriter() {}
 
     public static void writeRecord(
-            ByteWriter output, int partition, Key key, DocumentMetadata metadata, @Nullable ContentView content) {
+            ByteWriter output, int partition, Key key, Metadata metadata, @Nullable ContentView content) {
         writeHead(output, partition, key, metadata, content);
         writeBody(output, content);
     }
 
     /** Writes a record up to its body, which the caller must place after it. */
     public static void writeHead(
-            ByteWriter output, int partition, Key key, DocumentMetadata metadata, @Nullable ContentView content) {
+            ByteWriter output, int partition, Key key, Metadata metadata, @Nullable ContentView content) {
         int startOffset = startRecord(output, partition, key.getCollection());
         output.writeBytes(key.getBytes());
         metadata.writeTo(output);

@@ -72,6 +72,17 @@ class DeferredProposalTest {
         assertThat(write.getFailure().message()).contains(Long.toString(staleCas));
     }
 
+    @Test
+    void requestsRoundForEntryThatIsOpenedAfterRoundsProposals() {
+        site.getContext().flush();
+        site.submitRequest(Requests.createPut(KEY, "{}"));
+        scheduler.getRounds().endTurn(0);
+
+        site.getContext().requestRoundForLateEntries();
+
+        assertThat(scheduler.getRounds().getNextRoundNanos()).isNotEqualTo(RoundSchedule.NEVER);
+    }
+
     private Reply submitImport() {
         return site.submitRequest(Requests.createImport(KEY, null, Condition.EXISTS));
     }

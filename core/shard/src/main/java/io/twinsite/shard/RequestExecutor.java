@@ -97,6 +97,16 @@ final class RequestExecutor implements AdmissionController.Host {
     }
 
     @Override
+    public void beginWrites() {
+        context.beginBatch();
+    }
+
+    @Override
+    public void endWrites() {
+        context.endBatch();
+    }
+
+    @Override
     public boolean trySubmitWrite(Key key, SmallWrite write, Consumer<Response> callback) {
         int partitionIndex = key.getPartition(partitions.length);
         Partition partition = partitions[partitionIndex];

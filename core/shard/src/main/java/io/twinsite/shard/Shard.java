@@ -341,6 +341,7 @@ public final class Shard implements AutoCloseable {
         damageBarrier.runStep(replicator::flush);
         damageBarrier.runStep(storeContext::flush);
         raft.flush();
+        storeContext.requestRoundForLateEntries();
     }
 
     /** Returns whether another turn should follow without waiting for input. */

@@ -5,6 +5,7 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.MetadataView;
 import io.twinsite.model.RecordView;
 import java.util.List;
 import java.util.OptionalLong;
@@ -24,6 +25,15 @@ public interface DocumentTable {
      */
     default @Nullable DocumentMetadata findCachedMetadata(Key key) {
         return null;
+    }
+
+    /** Like {@link #findCachedMetadata}, but fills {@code target}, or returns false. */
+    default boolean tryReadCachedMetadata(Key key, MetadataView target) {
+        DocumentMetadata metadata = findCachedMetadata(key);
+        if (metadata != null) {
+            target.copyFrom(metadata);
+        }
+        return metadata != null;
     }
 
     /** Loads the index slots of {@code key} into the processor's cache, and returns an arbitrary value. */

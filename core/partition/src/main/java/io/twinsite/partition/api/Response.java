@@ -1,6 +1,8 @@
 package io.twinsite.partition.api;
 
 import io.twinsite.model.Document;
+import io.twinsite.model.Metadata;
+import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import java.util.List;
@@ -19,10 +21,33 @@ public sealed interface Response {
         }
     }
 
-    /** A committed write or import, with the document's vector after it. An import keeps the earlier {@code version}. */
-    record Written(Version version, long cas, VersionVector vector, boolean imported) implements Response {
+    /** A committed write or import, with the document's vector after it. An import keeps the earlier version. */
+    record Written(long timestamp, Site site, long cas, long eastEntry, long westEntry, boolean imported)
+            implements Response {
         public Written(Version version, long cas, VersionVector vector) {
             this(version, cas, vector, false);
+        }
+
+        public Written(Version version, long cas, VersionVector vector, boolean imported) {
+            this(version.timestamp(), version.site(), cas, vector.east(), vector.west(), imported);
+        }
+
+        public static Written of(Metadata metadata, boolean imported) {
+            return new Written(
+                    metadata.timestamp(),
+                    metadata.site(),
+                    metadata.cas(),
+                    metadata.getVectorEntry(Site.EAST),
+                    metadata.getVectorEntry(Site.WEST),
+                    imported);
+        }
+
+        public Version version() {
+            return new Version(timestamp, site);
+        }
+
+        public VersionVector vector() {
+            return new VersionVector(eastEntry, westEntry);
         }
     }
 

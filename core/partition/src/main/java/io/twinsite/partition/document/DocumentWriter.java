@@ -1,11 +1,15 @@
 package io.twinsite.partition.document;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.HybridClock;
 import io.twinsite.model.Key;
+import io.twinsite.model.Metadata;
+import io.twinsite.model.MetadataView;
+import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.proposal.LeaderState;
@@ -21,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Turns decided writes into effects, and maintains the vector, the CAS, the change sequence and the document counts.
  *
  * <p>Each {@code current} parameter is the result of {@link #getMetadata} for the same key. A put and an
- * import also accept that of {@link #findCachedMetadata}.
+ * import also accept that of {@link #tryReadCachedMetadata}. A returned {@link Metadata} is valid until the next write.
  */
 public final class DocumentWriter {
     /** Also the most that {@link #mapArrivalTimestamp} adds to the floor, in nanoseconds: about 32 s. */
@@ -31,6 +35,7 @@ public final class DocumentWriter {
     private final BooleanSupplier mayHaveLostCasValues;
     private final RestoreGap restoreGap;
     private final ContentView emptyContent = new ContentView();
+    private final MetadataView written = new MetadataView();
 
     /** Reading user attributes reads the body too, which consecutive imports of one document must not repeat. */
     private @Nullable AttributeSize lastAttributeSize;
@@ -51,12 +56,11 @@ public final class DocumentWriter {
     }
 
     /**
-     * Returns the newest metadata of a live document as {@link DocumentTable#findCachedMetadata} does, or null. It may
+     * Reads the newest metadata of a live document as {@link DocumentTable#tryReadCachedMetadata} does. It may
      * only let a write succeed: a refusal, a duplicate or a loss needs {@link #getMetadata}, which compares the key.
      */
-    public @Nullable DocumentMetadata findCachedMetadata(Key key) {
-        var metadata = state.findCachedMetadata(key);
-        return metadata == null || metadata.deleted() || restoreGap.needsChangeSequence(metadata) ? null : metadata;
+    public boolean tryReadCachedMetadata(Key key, MetadataView target) {
+        return state.tryReadCachedMetadata(key, target) && !target.deleted() && !restoreGap.needsChangeSequence(target);
     }
 
     /** Returns whether no committed record holds content of {@code key}, which is normally absent then. Reads no record. */
@@ -70,7 +74,7 @@ public final class DocumentWriter {
     }
 
     /** Returns true only if the body and the user attributes take at most {@code maxBytes}. Reads no record. */
-    boolean isContentWithin(Key key, DocumentMetadata current, int maxBytes) {
+    boolean isContentWithin(Key key, Metadata current, int maxBytes) {
         // A cached attribute size makes the caller's exact check cheaper than the estimate.
         boolean mayEstimate =
                 isCommitted(current) || (!state.hasPendingContent(key) && findAttributeSize(key, current) == null);
@@ -78,12 +82,12 @@ public final class DocumentWriter {
     }
 
     /** Returns at least the stored size of the body and the user attributes. Reads no record. */
-    int estimateContentBytes(Key key, DocumentMetadata current) {
+    int estimateContentBytes(Key key, Metadata current) {
         var pendingContent = isCommitted(current) ? null : state.findPendingContent(key);
         return pendingContent == null ? getCommittedDocuments().estimateSizeBytes(key) : pendingContent.getSizeBytes();
     }
 
-    int getUserAttributeBytes(Key key, DocumentMetadata current) {
+    int getUserAttributeBytes(Key key, Metadata current) {
         var pendingContent = state.findPendingContent(key);
         if (pendingContent != null) {
             return pendingContent.getUserAttributeBytes();
@@ -99,7 +103,7 @@ public final class DocumentWriter {
         return size.sizeBytes();
     }
 
-    private @Nullable AttributeSize findAttributeSize(Key key, DocumentMetadata current) {
+    private @Nullable AttributeSize findAttributeSize(Key key, Metadata current) {
         var size = lastAttributeSize;
         return size != null && size.key().equals(key) && size.version().equals(current.version()) ? size : null;
     }
@@ -108,12 +112,12 @@ public final class DocumentWriter {
         return getBase(key, getMetadata(key));
     }
 
-    BaseDocument getBase(Key key, DocumentMetadata current) {
-        return new BaseDocument(current, () -> state.getContent(key));
+    BaseDocument getBase(Key key, Metadata current) {
+        return new BaseDocument(current.toMetadata(), () -> state.getContent(key));
     }
 
     /** Returns the timestamp that the next local write to the document must exceed (rule 1). */
-    public long getTimestampFloor(DocumentMetadata current) {
+    public long getTimestampFloor(Metadata current) {
         return restoreGap.raiseTimestampFloor(
                 current,
                 getStoredTimestampFloor(current),
@@ -128,7 +132,7 @@ public final class DocumentWriter {
      * Returns the timestamp of a write that an earlier leadership queued. It skips no gap, because it must stay below a
      * lock holder's write that a restore has forgotten.
      */
-    long issueReplayTimestamp(DocumentMetadata current, long arrivalTimestamp) {
+    long issueReplayTimestamp(Metadata current, long arrivalTimestamp) {
         long timestamp = Math.max(arrivalTimestamp, getStoredTimestampFloor(current) + 1);
         restoreGap.recordReplay(timestamp);
         return timestamp;
@@ -139,7 +143,7 @@ public final class DocumentWriter {
      * Above a purge floor that is in the future, the result still rises with the arrival time, by 1 per millisecond, so
      * that the later of two sites' writes wins.
      */
-    public long mapArrivalTimestamp(DocumentMetadata current, long arrivalTimestamp) {
+    public long mapArrivalTimestamp(Metadata current, long arrivalTimestamp) {
         long purgeFloor = state.getValue(HeaderField.PURGE_FLOOR);
         long boundNanos = state.getContext().getSettings().clockSkewBound().toNanos();
         // A floor that has only overtaken a queued write is not in the future.
@@ -152,12 +156,12 @@ public final class DocumentWriter {
         return purgeFloor + Math.max(0, MAX_ORDERED_DISTANCE_MILLIS - distanceMillis);
     }
 
-    private long getStoredTimestampFloor(DocumentMetadata current) {
-        long timestamp = current.version().timestamp();
+    private long getStoredTimestampFloor(Metadata current) {
+        long timestamp = current.timestamp();
         return timestamp == Version.NONE.timestamp() ? state.getValue(HeaderField.PURGE_FLOOR) : timestamp;
     }
 
-    long getNextCas(DocumentMetadata current, long timestamp) {
+    long getNextCas(Metadata current, long timestamp) {
         long floor = Math.max(state.getValue(HeaderField.CAS_FLOOR), state.getValue(HeaderField.PURGE_FLOOR));
         if (mayHaveLostCasValues.getAsBoolean()) {
             // A forgotten CAS came from the hybrid clock, or counted up from a timestamp that was ahead of that clock.
@@ -177,43 +181,57 @@ public final class DocumentWriter {
     }
 
     /** Stores a local write and streams it. Null {@code content} writes a tombstone. */
-    DocumentMetadata writeLocal(
-            Key key,
-            DocumentMetadata current,
-            Version version,
-            @Nullable ContentView content,
-            Attributes localAttributes) {
-        var metadata = createMetadata(
-                current, version, current.vector().withVersion(version), content == null, localAttributes);
-        restoreGap.recordLocalWrite(metadata);
-        state.addLocalWrite(key, metadata, content == null ? emptyContent : content);
-        return metadata;
+    Metadata writeLocal(
+            Key key, Metadata current, long timestamp, @Nullable ContentView content, Attributes localAttributes) {
+        written.setSuccessorVersion(current, timestamp, state.getContext().getSite());
+        completeMetadata(current, content == null, localAttributes);
+        restoreGap.recordLocalWrite(written);
+        state.addLocalWrite(key, written, content == null ? emptyContent : content);
+        return written;
     }
 
-    /** Stores a write from the other site. Null {@code content} writes a tombstone. */
+    /** Stores a version from the other site with {@code vector}. Null {@code content} writes a tombstone. */
     public void writeReplicated(
-            Key key, DocumentMetadata current, Version version, VersionVector vector, @Nullable Content content) {
-        writeReplicatedView(key, current, version, vector, viewContent(content));
+            Key key, Metadata current, Version version, VersionVector vector, @Nullable ContentView content) {
+        written.setVersion(version.timestamp(), version.site());
+        written.setVector(vector.east(), vector.west());
+        storeReplicated(key, current, content);
     }
 
-    /** Like {@link #writeReplicated}. The body is copied once, into the entry, with its checksum if it has one. */
-    public void writeReplicatedView(
-            Key key, DocumentMetadata current, Version version, VersionVector vector, @Nullable ContentView content) {
-        restoreGap.recordReplicatedWrite(version, vector);
-        var metadata = createMetadata(current, version, vector, content == null, current.localAttributes());
-        state.addReplicatedWrite(key, metadata, content == null ? emptyContent : content);
+    /** Like {@link #writeReplicated}, for a write that changes only its own site's vector entry (rule 3). */
+    public void writeSuccessor(Key key, Metadata current, long timestamp, Site site, @Nullable ContentView content) {
+        written.setSuccessorVersion(current, timestamp, site);
+        storeReplicated(key, current, content);
+    }
+
+    // The body is copied once, into the entry, with its checksum if it has one.
+    private void storeReplicated(Key key, Metadata current, @Nullable ContentView content) {
+        restoreGap.recordReplicatedWrite(written);
+        completeMetadata(current, content == null, current.localAttributes());
+        state.addReplicatedWrite(key, written, content == null ? emptyContent : content);
     }
 
     /** Changes the local attributes and the CAS, and nothing that is replicated (rule 6). */
-    DocumentMetadata writeImport(Key key, DocumentMetadata current, long cas, Attributes localAttributes) {
-        long changeSequence = state.incrementSequence(HeaderField.CHANGE_SEQUENCE);
-        var metadata =
-                new DocumentMetadata(current.version(), current.vector(), false, cas, changeSequence, localAttributes);
-        state.addEffect(DocumentEffect.IMPORT, key, metadata);
-        return metadata;
+    Metadata writeImport(Key key, Metadata current, long cas, Attributes localAttributes) {
+        written.setLocalAttributes(localAttributes);
+        return storeImport(key, current, cas);
     }
 
-    public void writeVector(Key key, DocumentMetadata current, VersionVector vector) {
+    /** Like {@link #writeImport}, with a result of {@link Attributes#writeWithAttribute}. */
+    Metadata writeEncodedImport(Key key, Metadata current, long cas, ByteWriter localAttributes) {
+        written.wrapLocalAttributes(localAttributes);
+        return storeImport(key, current, cas);
+    }
+
+    private Metadata storeImport(Key key, Metadata current, long cas) {
+        written.setVersion(current.timestamp(), current.site());
+        written.setVector(current.getVectorEntry(Site.EAST), current.getVectorEntry(Site.WEST));
+        written.setState(/* newIsDeleted= */ false, cas, state.incrementSequence(HeaderField.CHANGE_SEQUENCE));
+        state.addEffect(DocumentEffect.IMPORT, key, written);
+        return written;
+    }
+
+    public void writeVector(Key key, Metadata current, VersionVector vector) {
         var metadata = new DocumentMetadata(
                 current.version(),
                 vector,
@@ -228,7 +246,7 @@ public final class DocumentWriter {
      * Removes a tombstone. Two floors keep the version and the CAS of a re-created document above it (rule 7). They are
      * separate so that a CAS from the future dates no write.
      */
-    public void removeTombstone(Key key, DocumentMetadata current) {
+    public void removeTombstone(Key key, Metadata current) {
         var tombstone = removeDocument(key, current);
         state.raiseValue(HeaderField.PURGE_FLOOR, tombstone.version().timestamp());
         state.getContext().countEvent(StoreCounter.TOMBSTONES_PURGED);
@@ -238,8 +256,8 @@ public final class DocumentWriter {
      * Removes a document or tombstone that exists, and returns the removed tombstone. A document first becomes a
      * tombstone of the same version, so that the change feed reports a delete.
      */
-    public DocumentMetadata removeDocument(Key key, DocumentMetadata current) {
-        var tombstone = current;
+    public DocumentMetadata removeDocument(Key key, Metadata current) {
+        var tombstone = current.toMetadata();
         if (!current.deleted()) {
             writeReplicated(key, current, current.version(), current.vector(), null);
             tombstone = getMetadata(key);
@@ -254,27 +272,21 @@ public final class DocumentWriter {
         return content == null ? null : new ContentView().wrap(content);
     }
 
-    private DocumentMetadata createMetadata(
-            DocumentMetadata current,
-            Version version,
-            VersionVector vector,
-            boolean isDelete,
-            Attributes localAttributes) {
+    /** Sets the fields of {@link #written} other than the version and the vector. */
+    private void completeMetadata(Metadata current, boolean isDelete, Attributes localAttributes) {
         if (current.cas() != DocumentMetadata.ABSENT.cas()) {
             state.addValue(getCountField(current.deleted()), -1);
         }
         state.addValue(getCountField(isDelete), 1);
-        return new DocumentMetadata(
-                version,
-                vector,
+        written.setState(
                 isDelete,
-                getNextCas(current, version.timestamp()),
-                state.incrementSequence(HeaderField.CHANGE_SEQUENCE),
-                localAttributes);
+                getNextCas(current, written.timestamp()),
+                state.incrementSequence(HeaderField.CHANGE_SEQUENCE));
+        written.setLocalAttributes(localAttributes);
     }
 
     // Invariant: every change of a document's content takes a new change sequence.
-    private boolean isCommitted(DocumentMetadata current) {
+    private boolean isCommitted(Metadata current) {
         return current.changeSequence() <= state.getCommitted().getHeader().getValue(HeaderField.CHANGE_SEQUENCE);
     }
 

@@ -1,12 +1,15 @@
 package io.twinsite.partition.document;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
+import io.twinsite.model.Metadata;
+import io.twinsite.model.MetadataView;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.AttributeEdit;
@@ -47,6 +50,7 @@ public final class LocalWriter {
     private final Runnable importListener;
     private final BodyTransformer transformer;
     private final ContentView smallContent = new ContentView();
+    private final MetadataView cachedMetadata = new MetadataView();
 
     private record EditResult(Content content, Attributes localAttributes, boolean isImport) {}
 
@@ -89,7 +93,7 @@ public final class LocalWriter {
     public Response applyWrite(Request.Write write, long arrivalTimestamp, boolean isInherited) {
         var key = write.key();
         var cached = findSufficientMetadata(write);
-        var current = cached != null ? cached : documents.getMetadata(key);
+        var current = cached != null ? cached.toMetadata() : documents.getMetadata(key);
         var failure = checkCondition(key, write.condition(), current);
         if (failure != null) {
             return failure;
@@ -114,7 +118,7 @@ public final class LocalWriter {
      */
     public Response.@Nullable Written tryApplyWrite(Key key, SmallWrite write) {
         String name = write.getAttributeName();
-        var current = findSufficientMetadata(key, write.getCondition(), name);
+        Metadata current = findSufficientMetadata(key, write.getCondition(), name);
         if (name != null) {
             return current == null ? null : tryApplyImport(key, current, name, write);
         }
@@ -212,7 +216,7 @@ public final class LocalWriter {
     }
 
     /** Returns null if {@code condition} is true of {@code current}. */
-    public static @Nullable Failure checkCondition(Key key, Condition condition, DocumentMetadata current) {
+    public static @Nullable Failure checkCondition(Key key, Condition condition, Metadata current) {
         return switch (condition.kind()) {
             case NONE -> null;
             case ABSENT -> current.deleted() ? null : Failures.ofExists(key);
@@ -226,30 +230,32 @@ public final class LocalWriter {
         };
     }
 
-    private Response.@Nullable Written tryApplyImport(
-            Key key, DocumentMetadata current, String name, SmallWrite write) {
-        var localAttributes = current.localAttributes()
-                .withAttributeBytes(name, write.getValueBuffer(), write.getValueOffset(), write.getValueBytes());
-        if (isLost.test(key) || !isSizeKnownValid(key, current, localAttributes)) {
+    private Response.@Nullable Written tryApplyImport(Key key, Metadata current, String name, SmallWrite write) {
+        ByteWriter localAttributes = state.getContext().getEntryBuffers().clearAttributeBuffer();
+        current.localAttributes()
+                .writeWithAttribute(
+                        name, write.getValueBuffer(), write.getValueOffset(), write.getValueBytes(), localAttributes);
+        if (isLost.test(key) || !isSizeKnownValid(key, current, localAttributes.getSize())) {
             return null;
         }
         long timestamp = selectTimestamp(current, clock.issueTimestamp(), /* isInherited= */ false);
-        return storeImport(key, current, documents.getNextCas(current, timestamp), localAttributes);
+        return finishImport(
+                documents.writeEncodedImport(key, current, documents.getNextCas(current, timestamp), localAttributes));
     }
 
-    private long selectTimestamp(DocumentMetadata current, long arrivalTimestamp, boolean isInherited) {
+    private long selectTimestamp(Metadata current, long arrivalTimestamp, boolean isInherited) {
         long mappedTimestamp = documents.mapArrivalTimestamp(current, arrivalTimestamp);
         return isInherited
                 ? documents.issueReplayTimestamp(current, mappedTimestamp)
                 : Math.max(mappedTimestamp, documents.getTimestampFloor(current) + 1);
     }
 
-    private boolean isSizeKnownValid(Key key, DocumentMetadata current, Attributes localAttributes) {
-        return documents.isContentWithin(key, current, Limits.MAX_ATTRIBUTE_BYTES - localAttributes.getSizeBytes());
+    private boolean isSizeKnownValid(Key key, Metadata current, int localAttributeBytes) {
+        return documents.isContentWithin(key, current, Limits.MAX_ATTRIBUTE_BYTES - localAttributeBytes);
     }
 
     /** Returns cached metadata with which {@code write} has the same result as with the stored metadata, or null. */
-    private @Nullable DocumentMetadata findSufficientMetadata(Request.Write write) {
+    private @Nullable Metadata findSufficientMetadata(Request.Write write) {
         String replacedName = findReplacedAttribute(write.update());
         boolean isPut = write.update() instanceof Update.Put put
                 && put.body().length <= DocumentTable.MAX_INHERITING_BODY_BYTES;
@@ -258,19 +264,22 @@ public final class LocalWriter {
                 : null;
     }
 
-    /** {@code replacedName} is the attribute that an import replaces, or null for a put. */
-    private @Nullable DocumentMetadata findSufficientMetadata(
-            Key key, Condition condition, @Nullable String replacedName) {
+    /** {@code replacedName} is the attribute that an import replaces, or null for a put. The next call reuses the result. */
+    private @Nullable Metadata findSufficientMetadata(Key key, Condition condition, @Nullable String replacedName) {
         boolean hasCas = condition.kind() == Condition.Kind.CAS;
         boolean isBlindPut = replacedName == null && condition.kind() == Condition.Kind.NONE;
-        var cached = hasCas || isBlindPut ? documents.findCachedMetadata(key) : null;
-        if (cached == null || (hasCas && condition.cas() != cached.cas())) {
+        if (!(hasCas || isBlindPut)
+                || !documents.tryReadCachedMetadata(key, cachedMetadata)
+                || (hasCas && condition.cas() != cachedMetadata.cas())) {
             return null;
         }
-        if (replacedName == null || !cached.inheritsAttributes()) {
-            return cached;
+        if (replacedName != null && cachedMetadata.inheritsAttributes()) {
+            if (!documents.isOnlyLocalAttribute(key, replacedName)) {
+                return null;
+            }
+            cachedMetadata.setLocalAttributes(Attributes.EMPTY);
         }
-        return documents.isOnlyLocalAttribute(key, replacedName) ? cached.withLocalAttributes(Attributes.EMPTY) : null;
+        return cachedMetadata;
     }
 
     /** Returns the name of the local attribute that {@code update} sets as a whole, or null if it does anything else. */
@@ -320,16 +329,11 @@ public final class LocalWriter {
     }
 
     private Response.Written storeWrite(
-            Key key,
-            DocumentMetadata current,
-            long timestamp,
-            @Nullable ContentView content,
-            Attributes localAttributes) {
+            Key key, Metadata current, long timestamp, @Nullable ContentView content, Attributes localAttributes) {
         clock.observeTimestamp(timestamp);
-        var version = new Version(timestamp, state.getContext().getSite());
-        var metadata = documents.writeLocal(key, current, version, content, localAttributes);
+        var metadata = documents.writeLocal(key, current, timestamp, content, localAttributes);
         state.getContext().countEvent(StoreCounter.LOCAL_WRITES);
-        return new Response.Written(version, metadata.cas(), metadata.vector());
+        return Response.Written.of(metadata, /* imported= */ false);
     }
 
     private Response applyTransform(
@@ -372,7 +376,7 @@ public final class LocalWriter {
         var editor = new AttributeEditor(Attributes.EMPTY, current.localAttributes(), cas);
         editor.applyEdits(edit.edits());
         var localAttributes = editor.getLocalAttributes();
-        if (!isSizeKnownValid(key, current, localAttributes)) {
+        if (!isSizeKnownValid(key, current, localAttributes.getSizeBytes())) {
             int userBytes = documents.getUserAttributeBytes(key, current);
             requireAttributeSize(userBytes + current.localAttributes().getSizeBytes(), userBytes, localAttributes);
         }
@@ -380,10 +384,14 @@ public final class LocalWriter {
     }
 
     private Response.Written storeImport(Key key, DocumentMetadata current, long cas, Attributes localAttributes) {
-        var metadata = documents.writeImport(key, current, cas, localAttributes);
+        return finishImport(documents.writeImport(key, current, cas, localAttributes));
+    }
+
+    private Response.Written finishImport(Metadata metadata) {
+        var response = Response.Written.of(metadata, /* imported= */ true);
         importListener.run();
         state.getContext().countEvent(StoreCounter.IMPORTS);
-        return new Response.Written(metadata.version(), cas, metadata.vector(), /* imported= */ true);
+        return response;
     }
 
     private EditResult evaluateEdit(Key key, BaseDocument document, Update.Edit edit, Condition condition, long cas)

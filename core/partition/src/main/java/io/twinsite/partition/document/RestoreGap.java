@@ -1,8 +1,6 @@
 package io.twinsite.partition.document;
 
-import io.twinsite.model.DocumentMetadata;
-import io.twinsite.model.Version;
-import io.twinsite.model.VersionVector;
+import io.twinsite.model.Metadata;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
 import java.util.HashSet;
@@ -71,16 +69,16 @@ final class RestoreGap {
     }
 
     /** Returns whether cached metadata, whose change sequence may be 0, is not enough for a write. */
-    boolean needsChangeSequence(DocumentMetadata cached) {
+    boolean needsChangeSequence(Metadata cached) {
         return gap != 0 && cached.cas() > state.getContext().getWallNanos();
     }
 
-    long raiseCasFloor(DocumentMetadata current, long floor) {
+    long raiseCasFloor(Metadata current, long floor) {
         return isInherited(current) && floor >= state.getValue(HeaderField.HYBRID_CLOCK) ? floor + gap : floor;
     }
 
     /** {@code presentTimestamp} is the timestamp that the present time gives a write to {@code current}. */
-    long raiseTimestampFloor(DocumentMetadata current, long floor, long presentTimestamp) {
+    long raiseTimestampFloor(Metadata current, long floor, long presentTimestamp) {
         if (gap == 0
                 || floor <= state.getValue(HeaderField.HYBRID_CLOCK)
                 || (floor < presentTimestamp && !isRecoveryPending())) {
@@ -105,8 +103,8 @@ final class RestoreGap {
         }
     }
 
-    void recordLocalWrite(DocumentMetadata written) {
-        long timestamp = written.version().timestamp();
+    void recordLocalWrite(Metadata written) {
+        long timestamp = written.timestamp();
         if (gap != 0
                 && isCasFarAhead(written)
                 && timestamp > state.getValue(HeaderField.HYBRID_CLOCK)
@@ -118,14 +116,14 @@ final class RestoreGap {
         }
     }
 
-    /** Advances a hybrid clock that {@code version} has taken ahead of the wall clock, as it may have before the loss. */
-    void recordReplicatedWrite(Version version, VersionVector vector) {
+    /** Advances a hybrid clock that {@code written} has taken ahead of the wall clock, as it may have before the loss. */
+    void recordReplicatedWrite(Metadata written) {
         if (gap == 0 || !isRecoveryPending()) {
             return;
         }
         // The forgotten history may have held this version, even if it replaces a write that has skipped.
-        issuedTimestamps.remove(vector.getEntry(state.getContext().getSite()));
-        long timestamp = version.timestamp();
+        issuedTimestamps.remove(written.getVectorEntry(state.getContext().getSite()));
+        long timestamp = written.timestamp();
         if (timestamp == state.getValue(HeaderField.HYBRID_CLOCK)
                 && timestamp > state.getContext().getWallNanos()) {
             state.setValueLazily(HeaderField.HYBRID_CLOCK, timestamp + gap % MAX_CLOCK_GAP);
@@ -133,16 +131,16 @@ final class RestoreGap {
     }
 
     /** Returns whether the forgotten history may have held {@code current}, which has changed since the loss. */
-    private boolean mayHaveReturned(DocumentMetadata current) {
+    private boolean mayHaveReturned(Metadata current) {
         var site = state.getContext().getSite();
         // A merge raises the CAS of every document, which therefore still marks it after the merge and after imports.
         return isCasFarAhead(current)
-                ? usesCasAsMarker && !issuedTimestamps.contains(current.vector().getEntry(site))
-                : current.version().site() != site && isRecoveryPending();
+                ? usesCasAsMarker && !issuedTimestamps.contains(current.getVectorEntry(site))
+                : current.site() != site && isRecoveryPending();
     }
 
     /** Returns whether a write may take the CAS of {@code current}, which removes the mark that a merge has left. */
-    private boolean canSkipToCas(DocumentMetadata current) {
+    private boolean canSkipToCas(Metadata current) {
         return hasLostHistory()
                 && !isRecoveryPending()
                 && getCasLead(current) <= MAX_SKIPPED_CAS_LEAD
@@ -159,15 +157,15 @@ final class RestoreGap {
         return state.mayHaveRegressed() || mayHaveLostCasValues.getAsBoolean();
     }
 
-    private static boolean isCasFarAhead(DocumentMetadata metadata) {
+    private static boolean isCasFarAhead(Metadata metadata) {
         return getCasLead(metadata) > 2 * MAX_GAP;
     }
 
-    private static long getCasLead(DocumentMetadata metadata) {
-        return metadata.cas() - metadata.version().timestamp();
+    private static long getCasLead(Metadata metadata) {
+        return metadata.cas() - metadata.timestamp();
     }
 
-    private boolean isInherited(DocumentMetadata current) {
+    private boolean isInherited(Metadata current) {
         // A merge leaves the CAS of a tombstone unchanged.
         return current.changeSequence() <= inheritedChangeSequence
                 || (current.deleted()

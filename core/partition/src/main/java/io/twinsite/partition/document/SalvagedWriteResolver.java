@@ -101,7 +101,11 @@ public final class SalvagedWriteResolver {
         }
         Content content = write.kind().isTombstone() ? null : write.content();
         var winner = documents.writeLocal(
-                write.key(), current, write.version(), DocumentWriter.viewContent(content), current.localAttributes());
+                write.key(),
+                current,
+                write.version().timestamp(),
+                DocumentWriter.viewContent(content),
+                current.localAttributes());
         if (displaced != null) {
             recordLoser(displaced, winner.version(), winner.vector());
         }

@@ -5,6 +5,8 @@ import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.Metadata;
+import io.twinsite.model.MetadataView;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -117,9 +119,9 @@ public final class LeaderState {
         return overlay.getMetadata(key);
     }
 
-    /** Returns the newest metadata as {@link io.twinsite.storage.DocumentTable#findCachedMetadata} does. */
-    public @Nullable DocumentMetadata findCachedMetadata(Key key) {
-        return overlay.findCachedMetadata(key);
+    /** Reads the newest metadata as {@link io.twinsite.storage.DocumentTable#tryReadCachedMetadata} does. */
+    public boolean tryReadCachedMetadata(Key key, MetadataView target) {
+        return overlay.tryReadCachedMetadata(key, target);
     }
 
     /** Returns the number of this leadership's next effect on a document. */
@@ -196,19 +198,19 @@ public final class LeaderState {
     }
 
     /** Adds an effect without content. */
-    public void addEffect(DocumentEffect effect, Key key, DocumentMetadata metadata) {
+    public void addEffect(DocumentEffect effect, Key key, Metadata metadata) {
         addDocumentEffect(effect, key, metadata, null);
     }
 
     /** Stores a local write, and appends it to the outbound stream. The entry holds the body once. */
-    public void addLocalWrite(Key key, DocumentMetadata metadata, ContentView content) {
+    public void addLocalWrite(Key key, Metadata metadata, ContentView content) {
         long sequence = incrementSequence(HeaderField.LAST_SEQUENCE);
         long createdMillis = clock.stampMutation();
         addDocumentEffect(DocumentEffect.LOCAL_WRITE, key, metadata, content);
         EntryCodec.writeStreamPosition(sequence, createdMillis, getOrOpenEntry().getEffects());
     }
 
-    public void addReplicatedWrite(Key key, DocumentMetadata metadata, ContentView content) {
+    public void addReplicatedWrite(Key key, Metadata metadata, ContentView content) {
         addDocumentEffect(DocumentEffect.REPLICATED_WRITE, key, metadata, content);
     }
 
@@ -409,8 +411,7 @@ public final class LeaderState {
         return openEntry;
     }
 
-    private void addDocumentEffect(
-            DocumentEffect effect, Key key, DocumentMetadata metadata, @Nullable ContentView content) {
+    private void addDocumentEffect(DocumentEffect effect, Key key, Metadata metadata, @Nullable ContentView content) {
         if (content != null) {
             effectListener.onContent(content);
         }

@@ -6,6 +6,8 @@ import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.Metadata;
+import io.twinsite.model.MetadataView;
 import io.twinsite.partition.state.DocumentEffect;
 import io.twinsite.partition.state.Effect;
 import io.twinsite.partition.state.Table;
@@ -48,19 +50,24 @@ final class Overlay {
         if (number == NOT_FOUND) {
             return storage.getDocuments().getMetadata(key);
         }
-        // Invariant: a write inherits only committed attributes, because findCachedMetadata returns pending ones.
+        // Invariant: a write inherits only committed attributes, because tryReadCachedMetadata gives pending ones.
         var metadata = decodeViewedMetadata(number);
         return metadata != null && metadata.inheritsAttributes()
                 ? metadata.withAttributesOf(storage.getDocuments().getMetadata(key))
                 : metadata;
     }
 
-    @Nullable
-    DocumentMetadata findCachedMetadata(Key key) {
+    boolean tryReadCachedMetadata(Key key, MetadataView target) {
         long number = documents.findEffect(key);
-        return number != NOT_FOUND
-                ? decodeViewedMetadata(number)
-                : storage.getDocuments().findCachedMetadata(key);
+        if (number == NOT_FOUND) {
+            return storage.getDocuments().tryReadCachedMetadata(key, target);
+        }
+        if (number == largeMetadataNumber) {
+            target.copyFrom(largeMetadata);
+        } else {
+            target.copyFrom(documents.getViewedRecord());
+        }
+        return documents.getViewedEffect() != DocumentEffect.REMOVAL;
     }
 
     long getNextEffectNumber() {
@@ -109,12 +116,11 @@ final class Overlay {
     }
 
     /** Adds the effect at {@code offset} in {@code openEntry}. */
-    void addDocumentEffect(
-            DocumentEffect effect, Key key, DocumentMetadata metadata, PendingEntry openEntry, int offset) {
+    void addDocumentEffect(DocumentEffect effect, Key key, Metadata metadata, PendingEntry openEntry, int offset) {
         long number = documents.addEffect(effect, key, openEntry, offset);
         openEntry.documentEffectCount++;
-        if (metadata.localAttributes().getSizeBytes() > MAX_DECODED_ATTRIBUTE_BYTES) {
-            largeMetadata = metadata;
+        if (metadata.getLocalAttributeBytes() > MAX_DECODED_ATTRIBUTE_BYTES) {
+            largeMetadata = metadata.toMetadata();
             largeMetadataNumber = number;
         }
     }

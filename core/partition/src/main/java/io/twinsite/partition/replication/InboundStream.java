@@ -3,6 +3,7 @@ package io.twinsite.partition.replication;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.Metadata;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
@@ -31,6 +32,7 @@ import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.NotResidentException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,9 @@ public final class InboundStream {
     private final HandshakeReader handshakeReader;
     private final MergeState merge;
     private long sourceBranchId = StreamPosition.NO_BRANCH;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
+    private long cacheLoadSink;
 
     /**
      * What the stored rows say about an offer. They are read before the handshake's first effect, so that it can be retried.
@@ -189,7 +194,26 @@ public final class InboundStream {
         return state.getValue(HeaderField.CHECKPOINT);
     }
 
-    public boolean prefetchMetadata(MutationView mutation, Runnable onLoaded) {
+    /** Looks up the keys of {@code mutations}, and returns the number of loads that this starts. */
+    public int prefetchMetadata(List<MutationView> mutations, Runnable onLoaded) {
+        var table = state.getCommitted().getStorage().getDocuments();
+        // No branch depends on these loads, so the processor overlaps their cache misses.
+        for (int index = 0; index < mutations.size(); index++) {
+            cacheLoadSink += table.loadIndexSlots(mutations.get(index).getKey());
+        }
+        state.getContext().beginBatch();
+        try {
+            int loadCount = 0;
+            for (int index = 0; index < mutations.size(); index++) {
+                loadCount += tryStartLoad(mutations.get(index), onLoaded) ? 1 : 0;
+            }
+            return loadCount;
+        } finally {
+            state.getContext().endBatch();
+        }
+    }
+
+    private boolean tryStartLoad(MutationView mutation, Runnable onLoaded) {
         var key = mutation.getKey();
         var cached = findCachedMetadata(mutation);
         var resolution = cached == null
@@ -210,7 +234,7 @@ public final class InboundStream {
      * Returns metadata of which only the version, the vector and the CAS are valid. The CAS is 0 for an absent document,
      * and {@link Condition#LOCK_SENTINEL} for one that is locked, damaged or has a queue. In both cases the rest is empty.
      */
-    public DocumentMetadata readMetadata(MutationView write) {
+    public Metadata readMetadata(MutationView write) {
         state.getContext().countEvent(StoreCounter.METADATA_READS);
         var current = locks.isBlocked(write.getKey()) ? null : findMetadata(write, /* needsRead= */ false);
         return current == null ? LOCKED : current;
@@ -283,7 +307,7 @@ public final class InboundStream {
     }
 
     /** Returns null for a document that is damaged or not in memory. */
-    private @Nullable DocumentMetadata findMetadata(MutationView write, boolean needsRead) {
+    private @Nullable Metadata findMetadata(MutationView write, boolean needsRead) {
         var cached = needsRead ? null : findCachedMetadata(write);
         return cached != null ? cached : findResidentMetadata(write.getKey());
     }
@@ -300,17 +324,19 @@ public final class InboundStream {
         }
     }
 
-    private @Nullable DocumentMetadata findCachedMetadata(MutationView mutation) {
+    private @Nullable Metadata findCachedMetadata(MutationView mutation) {
         if (merge.isMerging()) {
             return null;
         }
         var lookup = mutation.getTargetLookup();
         var metadata = lookup.findMetadata(this);
-        if (metadata == null || !state.isUnchangedSince(mutation.getKey(), lookup.getChangeNumber())) {
-            metadata = documents.findCachedMetadata(mutation.getKey());
-            lookup.setResult(this, metadata, state.getNextEffectNumber());
+        if (metadata != null && state.isUnchangedSince(mutation.getKey(), lookup.getChangeNumber())) {
+            return metadata;
         }
-        return metadata;
+        if (documents.tryReadCachedMetadata(mutation.getKey(), lookup.startLookup())) {
+            lookup.setResult(this, state.getNextEffectNumber());
+        }
+        return lookup.findMetadata(this);
     }
 
     private static boolean needsRead(MutationView mutation, Resolution resolution) {

@@ -5,6 +5,7 @@ import io.twinsite.model.ConflictRecord.BodyState;
 import io.twinsite.model.ConflictRecord.Reason;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.Metadata;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
@@ -22,6 +23,7 @@ import io.twinsite.partition.recovery.MergeState;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.DocumentEffect;
 import io.twinsite.partition.state.HeaderField;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the other site's stream entries their effects on documents and the conflict log (rules 3, 7, 9 and 10). */
 public final class MutationResolver {
@@ -80,9 +82,9 @@ public final class MutationResolver {
     }
 
     /** Returns false if {@code resolution} may copy the document's content, and that must wait. */
-    boolean canApplyNow(Key key, DocumentMetadata current, Resolution resolution) {
+    boolean canApplyNow(Key key, Metadata current, Resolution resolution) {
         boolean mayLose = resolution == Resolution.LOST || (resolution == Resolution.DUPLICATE && hasSourceRegressed());
-        return mayLose ? conflicts.getWinners().canCopyNow(key, current) : canDisplaceNow(key);
+        return mayLose ? conflicts.getWinners().canCopyNow(key, current.toMetadata()) : canDisplaceNow(key);
     }
 
     /** Returns false if replacing the document may copy it into the outbound stream, and there is no memory for that. */
@@ -101,21 +103,21 @@ public final class MutationResolver {
         }
     }
 
-    void applyResolution(MutationView write, DocumentMetadata current, Resolution resolution) {
+    void applyResolution(MutationView write, Metadata current, Resolution resolution) {
         if (merge.isCopying()) {
-            merger.copyDocument(write.toMutation(), current);
+            merger.copyDocument(write.toMutation(), current.toMetadata());
             return;
         }
         boolean isWinner = resolution == Resolution.APPLIED || resolution == Resolution.CONFLICT_WON;
         if (isWinner && merge.isMerging() && displacedVersions.isFromIncompletePeer(write.toMutation())) {
-            if (merger.mayRevivePurgedDocument(write.toMutation(), current)) {
-                recordLoser(write.toMutation(), current, Reason.RECOVERY);
+            if (merger.mayRevivePurgedDocument(write.toMutation(), current.toMetadata())) {
+                recordLoser(write.toMutation(), current.toMetadata(), Reason.RECOVERY);
                 return;
             }
-            displacedVersions.sendIfUnseen(write.toMutation(), current);
+            displacedVersions.sendIfUnseen(write.toMutation(), current.toMetadata());
         }
         switch (resolution) {
-            case DUPLICATE -> applyDuplicate(write.toMutation(), current);
+            case DUPLICATE -> applyDuplicate(write.toMutation(), current.toMetadata());
             case APPLIED -> storeWinner(write, current);
             case CONFLICT_WON -> {
                 storeWinner(write, current);
@@ -123,7 +125,7 @@ public final class MutationResolver {
             }
             case LOST -> {
                 documents.writeVector(write.getKey(), current, current.vector().withVersion(write.getVersion()));
-                recordLoser(write.toMutation(), current, Reason.OTHER_SITE);
+                recordLoser(write.toMutation(), current.toMetadata(), Reason.OTHER_SITE);
             }
         }
     }
@@ -141,9 +143,9 @@ public final class MutationResolver {
     }
 
     // A write without a body is applied through its successor, which wins too.
-    private void storeWinner(MutationView write, DocumentMetadata current) {
+    private void storeWinner(MutationView write, Metadata current) {
         if (!write.getKind().isBodyOmitted()) {
-            storeVersion(write, current, current.vector().withVersion(write.getVersion()));
+            storeVersion(write, current, /* mergedVector= */ null);
         }
         state.getContext().countEvent(StoreCounter.REPLICATED_WRITES_APPLIED);
     }
@@ -155,20 +157,26 @@ public final class MutationResolver {
         }
     }
 
-    private void storeVersion(MutationView entry, DocumentMetadata current, VersionVector vector) {
+    /** Without {@code mergedVector}, only the vector entry of the version's site changes. */
+    private void storeVersion(MutationView entry, Metadata current, @Nullable VersionVector mergedVector) {
         var key = entry.getKey();
-        var version = entry.getVersion();
-        if (!clock.observeTimestamp(version.timestamp())) {
+        if (!clock.observeTimestamp(entry.getTimestamp())) {
             state.getContext().countEvent(StoreCounter.FUTURE_TIMESTAMPS);
         }
         boolean isTombstone = entry.getKind().isTombstone();
-        documents.writeReplicatedView(key, current, version, vector, isTombstone ? null : entry.getContent());
+        var content = isTombstone ? null : entry.getContent();
+        if (mergedVector == null) {
+            documents.writeSuccessor(key, current, entry.getTimestamp(), entry.getSite(), content);
+        } else {
+            documents.writeReplicated(key, current, entry.getVersion(), mergedVector, content);
+        }
+
         if (entry.getKind() == Mutation.Kind.MERGE_LOST) {
             // Keeping an older version would answer reads with stale data.
             state.addEffect(DocumentEffect.CONTENT_LOSS, key, documents.getMetadata(key));
         }
-        if (isTombstone && version.site() != state.getContext().getSite()) {
-            TombstonePurger.indexTombstone(state, key, version);
+        if (isTombstone && entry.getSite() != state.getContext().getSite()) {
+            TombstonePurger.indexTombstone(state, key, entry.getVersion());
         }
     }
 

@@ -10,9 +10,16 @@ public final class EntryBuffers {
 
     private final ArrayDeque<ByteWriter> idleBuffers = new ArrayDeque<>();
     private final MemoryBudget idleMemory;
+    private final ByteWriter attributeBuffer = new ByteWriter();
 
     EntryBuffers(MemoryBudget shardMemory) {
         idleMemory = shardMemory.createChild("idle_entry_buffers", 128);
+    }
+
+    /** Returns the shard's one buffer for the attributes of an import on their way into an entry, emptied. */
+    public ByteWriter clearAttributeBuffer() {
+        attributeBuffer.release();
+        return attributeBuffer;
     }
 
     /** Returns an empty buffer. */

@@ -38,6 +38,9 @@ public final class ShardContext {
     private final Budget salvageSlots = new Budget(1);
     private final RemoteClocks remoteClocks = new RemoteClocks();
     private long scanEndNanos = Long.MIN_VALUE;
+    private boolean isInBatch;
+    private long batchWallNanos;
+    private long batchMonotonicNanos;
     private final BacklogBudget backlogBudget;
     private final StoreCounters counters = new StoreCounters();
     private final LatencyHistogram drainTimes = new LatencyHistogram();
@@ -94,6 +97,13 @@ public final class ShardContext {
         runActions(flushActions);
     }
 
+    /** Call it after Raft's flush, which ends the round without the entries that were opened after {@link #flush}. */
+    public void requestRoundForLateEntries() {
+        if (!roundActions.isEmpty() && scheduler.getRounds().getNextRoundNanos() == RoundSchedule.NEVER) {
+            scheduler.getRounds().requestRound();
+        }
+    }
+
     private static void runActions(ArrayDeque<Runnable> actions) {
         while (!actions.isEmpty()) {
             actions.remove().run();
@@ -147,9 +157,20 @@ public final class ShardContext {
         return siteTime;
     }
 
+    /** Makes both clocks keep their present reading until {@link #endBatch}. All input of the batch must have arrived. */
+    public void beginBatch() {
+        batchWallNanos = siteTime.getNanos();
+        batchMonotonicNanos = clock.getMonotonicNanos();
+        isInBatch = true;
+    }
+
+    public void endBatch() {
+        isInBatch = false;
+    }
+
     /** Returns the running time, which a wrong wall clock does not move. */
     public long getWallNanos() {
-        return siteTime.getNanos();
+        return isInBatch ? batchWallNanos : siteTime.getNanos();
     }
 
     public long getWallMillis() {
@@ -157,7 +178,7 @@ public final class ShardContext {
     }
 
     public long getMonotonicNanos() {
-        return clock.getMonotonicNanos();
+        return isInBatch ? batchMonotonicNanos : clock.getMonotonicNanos();
     }
 
     public Site getSite() {

@@ -3,9 +3,9 @@ package io.twinsite.partition.state;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ContentView;
-import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.Metadata;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.RecordView;
 import io.twinsite.model.RecordWriter;
@@ -36,7 +36,7 @@ public final class EntryCodec {
             DocumentEffect effect,
             int partition,
             Key key,
-            DocumentMetadata metadata,
+            Metadata metadata,
             @Nullable ContentView content,
             ByteWriter writer) {
         writer.writeByte(effect.getCode());

@@ -65,10 +65,12 @@ class ResolutionTest {
         MutationView write = prefetchWriteToSharedDocument();
         var inbound = west.getPartition().getInboundStream();
         var prefetched = write.getTargetLookup().findMetadata(inbound);
+        long changeNumber = write.getTargetLookup().getChangeNumber();
 
         west.submitRequest(Requests.createPut(Key.of("other"), "unrelated"));
 
         assertThat(inbound.readMetadata(write)).isSameAs(prefetched);
+        assertThat(write.getTargetLookup().getChangeNumber()).isEqualTo(changeNumber);
     }
 
     @ParameterizedTest
@@ -190,7 +192,7 @@ class ResolutionTest {
         var write = MutationView.of(
                 east.getPartition().getOutboundStream().readMutations(2, 1).getFirst());
         var inbound = west.getPartition().getInboundStream();
-        assertThat(inbound.prefetchMetadata(write, () -> {})).isFalse();
+        assertThat(inbound.prefetchMetadata(List.of(write), () -> {})).isZero();
         assertThat(write.getTargetLookup().findMetadata(inbound)).isNotNull();
         return write;
     }

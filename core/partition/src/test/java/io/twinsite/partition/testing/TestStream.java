@@ -36,6 +36,7 @@ public final class TestStream {
         return site.getPartition()
                 .getInboundStream()
                 .readMetadata(MutationView.of(write))
+                .toMetadata()
                 .cas();
     }
 
@@ -58,7 +59,7 @@ public final class TestStream {
         inbound = target.getPartition().getInboundStream();
         var mutations = source.getPartition().getOutboundStream().readMutations(inbound.getAcceptedSequence() + 1, 1);
         mutation = mutations.isEmpty() ? null : MutationView.of(mutations.getFirst());
-        metadata = mutation == null ? null : inbound.readMetadata(mutation);
+        metadata = mutation == null ? null : inbound.readMetadata(mutation).toMetadata();
         return mutation != null;
     }
 

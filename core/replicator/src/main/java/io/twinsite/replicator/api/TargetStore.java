@@ -59,12 +59,12 @@ public interface TargetStore {
     boolean hasRoomFor(long pendingBytes, long sizeBytes);
 
     /**
-     * Starts loading what the resolution of {@code mutation} needs, unless it is in memory.
+     * Starts loading what the resolution of {@code mutations} needs, unless it is in memory.
      *
-     * @param onLoaded runs once, on any thread, if and only if the result is true
+     * @param onLoaded runs on any thread, as often as the result says
      */
-    default boolean prefetchMetadata(MutationView mutation, Runnable onLoaded) {
-        return false;
+    default int prefetchMetadata(List<MutationView> mutations, Runnable onLoaded) {
+        return 0;
     }
 
     /** Reads the document that {@code write} would replace. The result is valid until the next call. */

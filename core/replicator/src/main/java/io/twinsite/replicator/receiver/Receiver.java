@@ -89,10 +89,7 @@ public final class Receiver {
         int loadCount = 0;
         for (Message message : messages) {
             if (message instanceof Message.Batch batch && targets[batch.partition()] != null) {
-                TargetStore target = targets[batch.partition()];
-                for (int index = 0; index < batch.mutations().size(); index++) {
-                    loadCount += target.prefetchMetadata(batch.mutations().get(index), onLoaded) ? 1 : 0;
-                }
+                loadCount += targets[batch.partition()].prefetchMetadata(batch.mutations(), onLoaded);
             }
         }
         return loadCount;

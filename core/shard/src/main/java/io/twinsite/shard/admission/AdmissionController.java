@@ -60,6 +60,11 @@ public final class AdmissionController {
         /** Starts to load the index slots of {@code key} into the processor's cache, and returns an arbitrary value. */
         long loadIndexSlots(Key key);
 
+        /** Precedes a run of {@link #trySubmitWrite}, whose writes share one reading of the clocks. */
+        default void beginWrites() {}
+
+        default void endWrites() {}
+
         /** See {@link io.twinsite.partition.Partition#trySubmit}. */
         boolean trySubmitWrite(Key key, SmallWrite write, Consumer<Response> callback);
 
@@ -219,6 +224,7 @@ public final class AdmissionController {
             return fromIndex;
         }
         workQueue.beginWork();
+        host.beginWrites();
         try {
             int index = fromIndex;
             while (index < batch.getRequestCount() && tryExecuteSmallWrite(batch.getSlot(index))) {
@@ -226,6 +232,7 @@ public final class AdmissionController {
             }
             return index;
         } finally {
+            host.endWrites();
             workQueue.endWork();
         }
     }

@@ -1,6 +1,7 @@
 package io.twinsite.shard.replication;
 
-import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Metadata;
+import io.twinsite.model.MetadataView;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
@@ -35,7 +36,7 @@ public final class PartitionTargetStore implements TargetStore {
     private final FoundMetadata found = new FoundMetadata();
 
     private static final class FoundMetadata implements MetadataResult.Found {
-        DocumentMetadata metadata = DocumentMetadata.ABSENT;
+        final MetadataView metadata = new MetadataView();
 
         @Override
         public Version version() {
@@ -125,17 +126,17 @@ public final class PartitionTargetStore implements TargetStore {
     }
 
     @Override
-    public boolean prefetchMetadata(MutationView mutation, Runnable onLoaded) {
-        return stream.prefetchMetadata(mutation, onLoaded);
+    public int prefetchMetadata(List<MutationView> mutations, Runnable onLoaded) {
+        return stream.prefetchMetadata(mutations, onLoaded);
     }
 
     @Override
     public MetadataResult readMetadata(MutationView write) {
-        DocumentMetadata metadata = stream.readMetadata(write);
+        Metadata metadata = stream.readMetadata(write);
         if (metadata.cas() == Condition.LOCK_SENTINEL) {
             return LOCKED;
         }
-        found.metadata = metadata;
+        found.metadata.copyFrom(metadata);
         return metadata.cas() == MetadataResult.ABSENT_CAS ? NOT_FOUND : found;
     }
 
