@@ -25,6 +25,14 @@ synced in 13 to 44 ms against their peers' 1 to 5, and lost their leaderships fo
 a single node then led all 64 partitions, and write p99 tripled. The margin came from modelling 100 IOPS as 20 ms per
 sync, but a disk with that cap showed 389 to 498 ms under load. The margin is now 100 ms, and the model 200 ms.
 
+A confirmation time of 1.5 s let handovers end after the SDKs' default timeout of 2.5 s. It is now 0.9 s for the three
+latency reasons, and the trial's limit 2.3 s instead of 3.5. A single sync of over about 1.1 s now moves leaderships, where 1.7 s did.
+
+**One fragment per round trip** had a second effect. In simulator seed 41007328, a flood on a machine 100 times slower made each commit
+take 600 ms. A lock's release waited behind an entry of 1 KiB fragments, and a queued write missed its 10 s. Up to eight fragments now
+overlap during a handover, and one more per 12 ms of the shard's average turn. The commit time is no usable signal, because a disk
+or link that is short of bandwidth lengthens it too.
+
 ## Results
 
 One run each of 8cad2b63: 2 x 3 nodes on one busy machine, 1,024 partitions, 1,000 writes/s per site, emulated faults. The status is sampled once a second.

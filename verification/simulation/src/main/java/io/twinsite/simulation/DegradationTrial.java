@@ -25,7 +25,8 @@ final class DegradationTrial {
     static final Duration PREPARATION_TIME = Duration.ofSeconds(18);
 
     // These repeat docs/health.md, so that a change of the production constants fails the check.
-    private static final Duration HANDOVER_TIMEOUT = Duration.ofMillis(3_500);
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofMillis(2_300);
+    private static final Duration HANDOVER_TIMEOUT_OF_CUT = Duration.ofMillis(3_500);
     private static final Duration MIN_RECOVERY_TIME = Duration.ofSeconds(10);
     private static final Duration MIN_RECOVERY_TIME_OF_FULL_DISK = Duration.ofSeconds(2);
     private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(14);
@@ -59,8 +60,10 @@ final class DegradationTrial {
         // A task that waits for disk space suspends this method, so only an event can end the fault.
         cluster.getScheduler().scheduleAfter(FAULT_DURATION.toNanos(), undoAction);
         periodEndNanos = cluster.getScheduler().getNowNanos();
-        runWhileChecking(HANDOVER_TIMEOUT, () -> {});
-        runWhileChecking(FAULT_DURATION.minus(HANDOVER_TIMEOUT), this::checkHandover);
+        Duration handoverTimeout =
+                expectedReason == HealthReason.CUT_FROM_OTHER_SITE ? HANDOVER_TIMEOUT_OF_CUT : HANDOVER_TIMEOUT;
+        runWhileChecking(handoverTimeout, () -> {});
+        runWhileChecking(FAULT_DURATION.minus(handoverTimeout), this::checkHandover);
         Duration recoveryTime =
                 expectedReason == HealthReason.DISK_FULL ? MIN_RECOVERY_TIME_OF_FULL_DISK : MIN_RECOVERY_TIME;
         runWhileChecking(recoveryTime, this::checkHandover);

@@ -8,13 +8,14 @@ import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.shard.health.HealthReason;
 import io.twinsite.simulation.fault.Degradation;
 import io.twinsite.simulation.fault.DegradationFaults;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A large entry commits one fragment per round trip. */
+/** Until the transfer starts, a large entry commits one fragment per round trip. */
 class SlowNetworkHandoverTest {
     private static final int FRAGMENT_BYTES = 1 << 10;
 
@@ -26,10 +27,11 @@ class SlowNetworkHandoverTest {
         checkHandover(52, Runnable::run);
     }
 
-    @Test
-    @ExpectedFailure(messagePattern = "(?s)health: a partition has no healthy leader.*")
-    void handsOverInTimeIfLargeEntryStartsJustBeforeTransfer() {
-        long delayNanos = Duration.ofMillis(1_700).toNanos();
+    /** The transfer starts about 1.4 s after the fault. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 1_200, 1_300, 1_400, 1_700})
+    void handsOverInTimeIfLargeEntryStartsJustBeforeTransfer(int delayMillis) {
+        long delayNanos = Duration.ofMillis(delayMillis).toNanos();
 
         checkHandover(40, write -> scenario.getCluster().getScheduler().scheduleAfter(delayNanos, write));
     }

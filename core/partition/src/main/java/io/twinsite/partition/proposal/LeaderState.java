@@ -68,7 +68,8 @@ public final class LeaderState {
         this.context = committed.getContext();
         this.log = log;
         this.rounds = context.getScheduler().getRounds();
-        this.proposals = new ProposalQueue(log, context.getSettings().entryFragmentBytes());
+        this.proposals = new ProposalQueue(
+                log, context.getScheduler(), context.getSettings().entryFragmentBytes());
         this.overlay = new Overlay(committed.getPartition(), committed.getStorage());
         this.clock = new LeaderClock(this, committed.getClock().getOffsetNanos());
         header.copyFrom(committed.getHeader());
@@ -338,7 +339,7 @@ public final class LeaderState {
 
     /** Signals the commit of a fragment that does not complete its entry. */
     public void onFragmentCommitted() {
-        proposals.proposeWaitingEntries();
+        proposals.onFragmentCommitted();
     }
 
     /** Applies the oldest proposed entry and notifies its listeners. */

@@ -4,16 +4,25 @@ import io.twinsite.model.FragmentSplitter;
 import io.twinsite.partition.state.EntryFragments;
 import io.twinsite.raft.ProposalOutcome;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.scheduler.ShardScheduler;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
  * Proposes a partition's entries in order. A large entry is proposed in fragments, each after the commit of the one
  * before, so that other partitions wait for at most one fragment on the peer connections and in the write-ahead log
- * (journal/large-bodies.md).
+ * (journal/large-bodies.md). Several fragments overlap during a handover, and on a shard with long turns.
  */
 final class ProposalQueue {
+    /** With the default fragment size, this many fill the window of a peer. */
+    private static final int MAX_PENDING_FRAGMENT_COUNT = 8;
+
+    /** A commit takes at least a turn. One more fragment for each such part of a turn lengthens it little. */
+    private static final long TURN_NANOS_PER_FRAGMENT = TimeUnit.MILLISECONDS.toNanos(12);
+
     private final ReplicatedLog log;
+    private final ShardScheduler scheduler;
     private final int fragmentBytes;
     private final FragmentSplitter splitter;
 
@@ -23,8 +32,12 @@ final class ProposalQueue {
     /** The log index of the last fragment of each entry that is proposed in full and not yet applied. */
     private final ArrayDeque<Long> entryIndexes = new ArrayDeque<>();
 
-    ProposalQueue(ReplicatedLog log, int fragmentBytes) {
+    /** The proposed fragments that are not applied, and do not complete their entry. */
+    private int pendingFragmentCount;
+
+    ProposalQueue(ReplicatedLog log, ShardScheduler scheduler, int fragmentBytes) {
         this.log = log;
+        this.scheduler = scheduler;
         this.fragmentBytes = fragmentBytes;
         this.splitter = new FragmentSplitter(fragmentBytes);
     }
@@ -37,16 +50,16 @@ final class ProposalQueue {
     void addEntry(byte[] buffer, int length) {
         if (canProposeWhole(length)) {
             recordProposal(log.propose(buffer, length));
-        } else if (!splitter.isFirstFragment() || !proposeNextPayload(buffer)) {
+        } else {
             waitingEntries.add(buffer);
+            proposeWaitingEntries();
         }
     }
 
     /** Continues after the commit of a fragment that did not complete its entry. */
-    void proposeWaitingEntries() {
-        while (!waitingEntries.isEmpty() && proposeNextPayload(waitingEntries.element())) {
-            waitingEntries.remove();
-        }
+    void onFragmentCommitted() {
+        pendingFragmentCount--;
+        proposeWaitingEntries();
     }
 
     void removeAppliedEntry() {
@@ -56,6 +69,23 @@ final class ProposalQueue {
     /** Removes the oldest entry at the end of the leadership. It cannot commit unless all of it has reached the log. */
     Supplier<ProposalOutcome> abandonEntry() {
         return entryIndexes.isEmpty() ? () -> ProposalOutcome.DISCARDED : log.watchProposal(entryIndexes.remove());
+    }
+
+    private void proposeWaitingEntries() {
+        while (!waitingEntries.isEmpty() && (splitter.isFirstFragment() || pendingFragmentCount < getFragmentLimit())) {
+            if (proposeNextPayload(waitingEntries.element())) {
+                waitingEntries.remove();
+            } else {
+                pendingFragmentCount++;
+            }
+        }
+    }
+
+    /** The partition refuses requests until a handover has drained its log. */
+    private long getFragmentLimit() {
+        return log.isTransferringLeadership()
+                ? MAX_PENDING_FRAGMENT_COUNT
+                : Math.min(MAX_PENDING_FRAGMENT_COUNT, 1 + scheduler.getAverageTurnNanos() / TURN_NANOS_PER_FRAGMENT);
     }
 
     /** Returns whether all of {@code entry} is now proposed. */

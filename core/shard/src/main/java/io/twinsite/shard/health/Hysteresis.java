@@ -27,9 +27,15 @@ final class Hysteresis {
     static Hysteresis forReason(HealthReason reason) {
         return switch (reason) {
             case DISK_FULL, CLOCK_SKEW -> new Hysteresis(Duration.ZERO, Duration.ofSeconds(2), Duration.ofSeconds(2));
-            case SLOW_DISK, PROCESS_PAUSES, SLOW_NETWORK, CUT_FROM_PEERS, CUT_FROM_OTHER_SITE ->
-                new Hysteresis(Duration.ofMillis(1_500), Duration.ofSeconds(10), Duration.ofSeconds(40));
+            // With the detection and the handover, this stays below the SDKs' default timeout of 2.5 s.
+            case SLOW_DISK, PROCESS_PAUSES, SLOW_NETWORK -> createWithBackoff(Duration.ofMillis(900));
+            // Raft itself replaces a leader that has lost its quorum, and no client waits for the other site.
+            case CUT_FROM_PEERS, CUT_FROM_OTHER_SITE -> createWithBackoff(Duration.ofMillis(1_500));
         };
+    }
+
+    private static Hysteresis createWithBackoff(Duration confirmationTime) {
+        return new Hysteresis(confirmationTime, Duration.ofSeconds(10), Duration.ofSeconds(40));
     }
 
     boolean isActive() {
