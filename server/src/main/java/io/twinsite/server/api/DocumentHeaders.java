@@ -9,7 +9,6 @@ import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.Parameters;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Parses and formats the headers of document requests. */
 final class DocumentHeaders {
@@ -34,12 +33,12 @@ final class DocumentHeaders {
                     }
                     return Condition.ABSENT;
                 });
-        return Stream.of(lockCondition, matchCondition, absentCondition)
-                .flatMap(Optional::stream)
-                .reduce((_, _) -> {
-                    throw ApiException.ofInvalidRequest(
-                            "a write takes at most one of If-Match, If-None-Match and Lock-Token");
-                });
+        if (lockCondition.isPresent()
+                ? matchCondition.isPresent() || absentCondition.isPresent()
+                : matchCondition.isPresent() && absentCondition.isPresent()) {
+            throw ApiException.ofInvalidRequest("a write takes at most one of If-Match, If-None-Match and Lock-Token");
+        }
+        return lockCondition.or(() -> matchCondition).or(() -> absentCondition);
     }
 
     static Optional<Condition> findMatchCondition(ApiRequest request) {

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The endpoints of documents, their metadata, locks and attributes. */
 final class DocumentRoutes {
@@ -42,23 +43,33 @@ final class DocumentRoutes {
     }
 
     List<Route> getRoutes() {
-        return List.of(
-                new Route(HttpMethod.GET, ApiPaths.DOCUMENT, Permission.READ, this::getDocument),
-                new Route(HttpMethod.PUT, ApiPaths.DOCUMENT, Permission.WRITE, this::putDocument)
-                        .withMaxBodyBytes(Limits.MAX_BODY_BYTES),
-                new Route(HttpMethod.DELETE, ApiPaths.DOCUMENT, Permission.WRITE, this::deleteDocument),
-                new Route(HttpMethod.GET, ApiPaths.METADATA, Permission.READ, this::getMetadata),
-                new Route(HttpMethod.POST, ApiPaths.LOCK, Permission.WRITE, this::lockDocument, "ttl"),
-                new Route(HttpMethod.DELETE, ApiPaths.LOCK, Permission.WRITE, this::unlockDocument),
-                new Route(HttpMethod.PUT, ApiPaths.ATTRIBUTE, Permission.IMPORT, this::putAttribute)
-                        .withMaxBodyBytes(Limits.MAX_ATTRIBUTE_BYTES),
-                new Route(HttpMethod.DELETE, ApiPaths.ATTRIBUTE, Permission.IMPORT, this::deleteAttribute));
+        return Stream.of(
+                        new Route(HttpMethod.GET, ApiPaths.DOCUMENT, Permission.READ, this::getDocument),
+                        new Route(HttpMethod.PUT, ApiPaths.DOCUMENT, Permission.WRITE, this::putDocument)
+                                .withMaxBodyBytes(Limits.MAX_BODY_BYTES),
+                        new Route(HttpMethod.DELETE, ApiPaths.DOCUMENT, Permission.WRITE, this::deleteDocument),
+                        new Route(HttpMethod.GET, ApiPaths.METADATA, Permission.READ, this::getMetadata),
+                        new Route(HttpMethod.POST, ApiPaths.LOCK, Permission.WRITE, this::lockDocument, "ttl"),
+                        new Route(HttpMethod.DELETE, ApiPaths.LOCK, Permission.WRITE, this::unlockDocument),
+                        new Route(HttpMethod.PUT, ApiPaths.ATTRIBUTE, Permission.IMPORT, this::putAttribute)
+                                .withMaxBodyBytes(Limits.MAX_ATTRIBUTE_BYTES),
+                        new Route(HttpMethod.DELETE, ApiPaths.ATTRIBUTE, Permission.IMPORT, this::deleteAttribute))
+                .map(Route::withoutBlocking)
+                .toList();
     }
 
     private ApiResponse getDocument(ApiRequest request) {
-        var responseWritten = new CompletableFuture<Boolean>();
-        Response.Found found =
-                requireFound(documents.readDocument(request.parameters().getKey(), responseWritten));
+        Key key = request.parameters().getKey();
+        return PendingStoreResponse.ofRequest(
+                documents, Request.Get.ofContent(key), response -> toDocumentResponse(request, response), () -> {
+                    var responseWritten = new CompletableFuture<Boolean>();
+                    return toDocumentResponse(request, documents.readDocument(key, responseWritten))
+                            .withOnWritten(() -> responseWritten.complete(true));
+                });
+    }
+
+    private static ApiResponse toDocumentResponse(ApiRequest request, Response response) {
+        Response.Found found = requireFound(response);
         if (found.document().metadata().deleted()) {
             throw new ApiException(
                     ProblemCode.NOT_FOUND,
@@ -72,16 +83,17 @@ final class DocumentRoutes {
         }
         Content content = found.document().content();
         return ApiResponse.ofBytes(DocumentHeaders.getContentType(content.flags()), content.body())
-                .withOnWritten(() -> responseWritten.complete(true))
                 .setHeader(HttpHeaderNames.ETAG, entityTag)
                 .setHeader(ApiHeaders.DOCUMENT_FLAGS, Integer.toUnsignedString(content.flags()));
     }
 
     private ApiResponse getMetadata(ApiRequest request) {
-        Response.Found found = requireFound(
-                documents.executeRequest(new Request.Get(request.parameters().getKey(), false)));
-        return ApiResponse.ofJson(JsonViews.toMetadataJson(found))
-                .setHeader(HttpHeaderNames.ETAG, DocumentHeaders.formatEntityTag(found.getVisibleCas()));
+        var get = new Request.Get(request.parameters().getKey(), false);
+        return PendingStoreResponse.ofRequest(documents, get, response -> {
+            Response.Found found = requireFound(response);
+            return ApiResponse.ofJson(JsonViews.toMetadataJson(found))
+                    .setHeader(HttpHeaderNames.ETAG, DocumentHeaders.formatEntityTag(found.getVisibleCas()));
+        });
     }
 
     private ApiResponse putDocument(ApiRequest request) {
@@ -99,8 +111,10 @@ final class DocumentRoutes {
         Key key = request.parameters().getKey();
         Condition condition = DocumentHeaders.findMatchCondition(request).orElse(Condition.NONE);
         var lockRequest = new Request.Lock(key, duration.toMillis(), condition);
-        var lock = StoreResponses.requireSuccess(documents.executeRequest(lockRequest), Response.LockGranted.class);
-        return ApiResponse.ofJson(new LockResult(Long.toUnsignedString(lock.token())));
+        return PendingStoreResponse.ofRequest(documents, lockRequest, response -> {
+            var lock = StoreResponses.requireSuccess(response, Response.LockGranted.class);
+            return ApiResponse.ofJson(new LockResult(Long.toUnsignedString(lock.token())));
+        });
     }
 
     private static void requireNoAbsenceCondition(ApiRequest request) {
@@ -112,10 +126,11 @@ final class DocumentRoutes {
     private ApiResponse unlockDocument(ApiRequest request) {
         long token = DocumentHeaders.findLockToken(request)
                 .orElseThrow(() -> ApiException.ofInvalidRequest("header is required: name=" + ApiHeaders.LOCK_TOKEN));
-        StoreResponses.requireSuccess(
-                documents.executeRequest(new Request.Unlock(request.parameters().getKey(), token)),
-                Response.Unlocked.class);
-        return ApiResponse.ofStatus(HttpResponseStatus.NO_CONTENT);
+        var unlock = new Request.Unlock(request.parameters().getKey(), token);
+        return PendingStoreResponse.ofRequest(documents, unlock, response -> {
+            StoreResponses.requireSuccess(response, Response.Unlocked.class);
+            return ApiResponse.ofStatus(HttpResponseStatus.NO_CONTENT);
+        });
     }
 
     private ApiResponse putAttribute(ApiRequest request) {

@@ -32,7 +32,8 @@ final class StoreResponses {
     static ApiResponse executeWrite(
             DocumentGateway documents, ApiRequest request, Request.Write write, boolean isConditional) {
         if (request.body().length <= HttpLimits.PRIVATE_BYTES) {
-            return toWriteResponse(documents.executeRequest(write), isConditional);
+            return PendingStoreResponse.ofRequest(
+                    documents, write, response -> toWriteResponse(response, isConditional));
         }
         return continueWrite(documents.startWrite(write), isConditional);
     }

@@ -9,9 +9,11 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.peer.RpcException;
+import io.twinsite.server.shard.ShardRunner;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +43,7 @@ public final class DocumentGateway {
     private final LeaderRouter router;
     private final LocalReplicas replicas;
     private final QueuedWrites queuedWrites;
+    private final List<ShardGateway> shardGateways;
     private final Procedure<Request, Response> requestProcedure;
 
     private final Procedure<ReadQuery, ReadResult> readProcedure;
@@ -70,12 +73,38 @@ public final class DocumentGateway {
                 new Procedure<>(services, "document.read", ReadQuery.class, ReadResult.class, this::readLocally);
         this.inspectProcedure =
                 new Procedure<>(services, "document.inspect", Key.class, KeyState.class, this::inspectLocally);
+        this.shardGateways = services.shards()
+                .callAllShards(shard -> createShardGateway(services, router, shard))
+                .join();
+        // The first use of each type takes tens of milliseconds, which would otherwise stall a shard.
+        Thread.startVirtualThread(ForwardedFrames::loadCodecs);
+    }
+
+    private static ShardGateway createShardGateway(NodeServices services, LeaderRouter router, Shard shard) {
+        ShardRunner runner = services.shards().getRunner(shard.getIndex());
+        var gateway = new ShardGateway(
+                new NodeGatewayHost(services, router, runner, shard),
+                services.config().partitionCount(),
+                shard.getStoreContext().getResourceLimits().getMemory());
+        runner.setGateway(gateway);
+        return gateway;
+    }
+
+    static LeaderRouter.Policy selectPolicy(Request request) {
+        return request instanceof Request.Get ? READ_POLICY : WRITE_POLICY;
+    }
+
+    /** Starts {@code call} at this site, without blocking. */
+    public void submitCall(DocumentCall call) {
+        shardGateways
+                .get(router.getPartition(call.request().key()) % shardGateways.size())
+                .submitCall(call);
     }
 
     /** Executes {@code request} at this site. */
     public Response executeRequest(Request request) {
-        var policy = request instanceof Request.Get ? READ_POLICY : WRITE_POLICY;
-        return router.callLeader(router.getLocalSite(), request.key(), requestProcedure, request, policy);
+        return router.callLeader(
+                router.getLocalSite(), request.key(), requestProcedure, request, selectPolicy(request));
     }
 
     /** Returns once {@code write} is answered or durably queued. The result waits for the response, and holds no body. */
@@ -149,7 +178,7 @@ public final class DocumentGateway {
     }
 
     private ReadResult submitRead(ReadQuery query) {
-        return submitRequest(new Request.Get(query.key(), true), response -> {
+        return submitRequest(Request.Get.ofContent(query.key()), response -> {
             int bodyBytes = response instanceof Response.Found found
                     ? found.document().content().body().length
                     : 0;
@@ -162,7 +191,7 @@ public final class DocumentGateway {
     }
 
     // The HTTP API returns only a lock's token.
-    private static Response omitLockedBody(Response response) {
+    static Response omitLockedBody(Response response) {
         return response instanceof Response.LockGranted(long token, Document document)
                 ? new Response.LockGranted(
                         token,

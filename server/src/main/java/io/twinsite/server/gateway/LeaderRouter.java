@@ -15,13 +15,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Runs procedures at partition leaders, and retries while a leader changes. */
 public final class LeaderRouter {
+    static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(500);
+    static final String AMBIGUOUS_PREFIX = "the request may or may not take effect: ";
+    static final String UNREACHABLE_PREFIX = "the partition's leader is unreachable: ";
+
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
-    private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(500);
     private static final int MAX_LISTED_PARTITIONS = 8;
 
     private final NodeServices services;
@@ -65,6 +69,10 @@ public final class LeaderRouter {
                         partitions.stream().limit(MAX_LISTED_PARTITIONS).toList());
     }
 
+    static String describeFailure(Site site, int partition, String cause) {
+        return "site=%s, partition=%d, cause=%s".formatted(site.getName(), partition, cause);
+    }
+
     public Site getLocalSite() {
         return services.self().site();
     }
@@ -90,14 +98,12 @@ public final class LeaderRouter {
                         argument,
                         policy);
             } catch (NotLeaderException | RpcException failure) {
-                String context =
-                        "site=%s, partition=%d, cause=%s".formatted(site.getName(), partition, failure.getMessage());
+                String context = describeFailure(site, partition, String.valueOf(failure.getMessage()));
                 if (!policy.isIdempotent() && failure instanceof RpcException rpcFailure && rpcFailure.wasSent()) {
-                    throw new ApiException(ProblemCode.AMBIGUOUS, "the request may or may not take effect: " + context);
+                    throw new ApiException(ProblemCode.AMBIGUOUS, AMBIGUOUS_PREFIX + context);
                 }
                 if (!waitBeforeRetry(site, deadline)) {
-                    throw new ApiException(
-                            ProblemCode.UNAVAILABLE, "the partition's leader is unreachable: " + context);
+                    throw new ApiException(ProblemCode.UNAVAILABLE, UNREACHABLE_PREFIX + context);
                 }
             }
         }
@@ -151,23 +157,39 @@ public final class LeaderRouter {
                 leader, argument, policy.callTimeout(), reply -> awaitWhileLeader(reply, leader, partitions, policy));
     }
 
-    // A paused node keeps its connections open. Once it is deposed, it gets one more interval to answer.
     private byte[] awaitWhileLeader(
             CompletableFuture<byte[]> reply, NodeId leader, List<Integer> partitions, Policy policy) {
-        // The directory says nothing about a leader that only a peer named.
-        boolean wasListed = isListedAsLeader(leader, partitions);
-        boolean isDeposed = false;
+        BooleanSupplier isLeaderLost = watchLeader(leader, partitions, policy, isListedAsLeader(leader, partitions));
         while (!Blocking.awaitCompletion(reply, LEADER_CHECK_INTERVAL)) {
-            if (isDeposed) {
+            if (isLeaderLost.getAsBoolean()) {
                 throw new RpcException(leader + " lost leadership and did not answer", true);
             }
-            // A live node answers a write that waits behind a lock even after it has handed the partition over.
-            boolean mayStillAnswer = !policy.isIdempotent()
-                    && leader.site() == getLocalSite()
-                    && services.leaders().isServingClients(leader.number());
-            isDeposed = wasListed && !mayStillAnswer && !isListedAsLeader(leader, partitions);
         }
         return Blocking.awaitResult(reply);
+    }
+
+    /**
+     * Returns the test, for each {@link #LEADER_CHECK_INTERVAL}, of whether to stop waiting for {@code leader}. A paused
+     * node keeps its connections open. Once it is deposed, it gets one more interval to answer.
+     *
+     * @param wasListed false if only a peer named the leader, so that the directory says nothing about it
+     */
+    BooleanSupplier watchLeader(NodeId leader, List<Integer> partitions, Policy policy, boolean wasListed) {
+        return new BooleanSupplier() {
+            private boolean isDeposed;
+
+            @Override
+            public boolean getAsBoolean() {
+                boolean wasDeposed = isDeposed;
+                // A live node answers a write that waits behind a lock even after it has handed the partition over.
+                isDeposed = wasListed
+                        && !isListedAsLeader(leader, partitions)
+                        && (policy.isIdempotent()
+                                || leader.site() != getLocalSite()
+                                || !services.leaders().isServingClients(leader.number()));
+                return wasDeposed;
+            }
+        };
     }
 
     private boolean isListedAsLeader(NodeId node, List<Integer> partitions) {

@@ -8,14 +8,21 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.security.Permission;
 import io.twinsite.server.security.Principal;
+import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Authenticates requests, checks permissions and refuses cross-origin browser requests. */
+/** Authenticates the requests of one connection, checks permissions and refuses cross-origin browser requests. */
 final class AccessControl {
     private static final String BASIC_PREFIX = "Basic ";
 
     private final Authenticator authenticator;
+
+    /** The last valid header, which the next request most likely repeats. */
+    private byte[] lastAuthorization = {};
+
+    private @Nullable Principal lastPrincipal;
 
     AccessControl(Authenticator authenticator) {
         this.authenticator = authenticator;
@@ -46,11 +53,20 @@ final class AccessControl {
     }
 
     Principal authenticateRequest(HttpHeaders headers) {
-        return decodeCredentials(headers)
+        byte[] authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "").getBytes(UTF_8);
+        // A proxy's connection carries several users, so the comparison takes constant time.
+        if (lastPrincipal != null
+                && MessageDigest.isEqual(authorization, lastAuthorization)
+                && authenticator.isCurrent(lastPrincipal)) {
+            return lastPrincipal;
+        }
+        lastPrincipal = decodeCredentials(headers)
                 .flatMap(fields -> authenticator.authenticatePassword(fields[0], fields[1]))
                 .orElseThrow(() -> new ApiException(
                         ProblemCode.UNAUTHENTICATED,
                         "the request needs Basic authentication with a valid username and password"));
+        lastAuthorization = authorization;
+        return lastPrincipal;
     }
 
     /** Returns the user that a request names, whatever its password. Any other name may be a mistyped password. */

@@ -1,10 +1,12 @@
 package io.twinsite.server.http;
 
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.Problem;
@@ -27,7 +29,10 @@ public record ApiResponse(
         Runnable onWritten,
         @Nullable Supplier<ApiResponse> continuation) {
     // A stored document that a browser opens must not run with the console's origin.
-    private static final String DEFAULT_SECURITY_POLICY = "default-src 'none'; frame-ancestors 'none'; sandbox";
+    private static final AsciiString DEFAULT_SECURITY_POLICY =
+            AsciiString.of("default-src 'none'; frame-ancestors 'none'; sandbox");
+    private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.of("x-content-type-options");
+    private static final AsciiString NO_SNIFFING = AsciiString.of("nosniff");
     private static final byte[] NO_BODY = {};
 
     private ApiResponse(
@@ -39,9 +44,10 @@ public record ApiResponse(
         this(status, headers, body, streamer, onWritten, null);
     }
 
-    /** {@code continuation} must not refer to the request's body. */
+    /** {@code continuation} must not refer to a body beyond {@link HttpLimits#PRIVATE_BYTES}. */
     public static ApiResponse ofContinuation(Supplier<ApiResponse> continuation) {
-        return new ApiResponse(HttpResponseStatus.PROCESSING, createHeaders(), NO_BODY, null, () -> {}, continuation);
+        return new ApiResponse(
+                HttpResponseStatus.PROCESSING, EmptyHttpHeaders.INSTANCE, NO_BODY, null, () -> {}, continuation);
     }
 
     public static ApiResponse ofStatus(HttpResponseStatus status) {
@@ -103,6 +109,6 @@ public record ApiResponse(
         return new DefaultHttpHeaders()
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, DEFAULT_SECURITY_POLICY)
-                .set("x-content-type-options", "nosniff");
+                .set(CONTENT_TYPE_OPTIONS, NO_SNIFFING);
     }
 }

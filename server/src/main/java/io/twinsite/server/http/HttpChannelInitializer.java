@@ -23,7 +23,8 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
     private static final double DESCRIPTOR_SHARE = 0.55;
 
     private final @Nullable SslContext tlsContext;
-    private final RequestRouter router;
+    private final RouteTable routeTable;
+    private final Authenticator authenticator;
     private final BufferBudget budget;
     private final ConnectionLimiter connectionLimiter;
     private final Duration transferTimeout;
@@ -32,7 +33,8 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
     public HttpChannelInitializer(
             List<Route> routes, Authenticator authenticator, @Nullable SslContext tlsContext, HttpLimits limits) {
         this.tlsContext = tlsContext;
-        this.router = new RequestRouter(routes, authenticator);
+        this.routeTable = new RouteTable(routes);
+        this.authenticator = authenticator;
         this.budget = limits.createBudget();
         this.connectionLimiter = new ConnectionLimiter(
                 authenticator,
@@ -54,6 +56,7 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
         if (tlsContext != null) {
             channel.pipeline().addLast(TlsHandshakes.createHandler(tlsContext, channel));
         }
+        var router = new RequestRouter(routeTable, authenticator);
         var decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxChunkSize(MAX_CHUNK_BYTES);

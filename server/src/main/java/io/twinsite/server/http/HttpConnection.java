@@ -25,7 +25,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +40,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
     /** An accepted request whose body is arriving. */
-    private record Upload(HttpRequest request, RequestBody body, Function<byte[], ApiResponse> handler) {}
+    private record Upload(HttpRequest request, RequestBody body, RequestRouter.Accepted accepted) {}
 
     private final Channel channel;
     private final RequestRouter router;
@@ -53,6 +53,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final Queue<HttpObject> pendingMessages = new ArrayDeque<>();
     private @Nullable Upload upload;
     private @Nullable Future<?> readTimeout;
+    private long readDeadlineNanos;
     private boolean isResponding;
     private boolean isStreaming;
 
@@ -96,7 +97,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         openRequests.removeConnection(this);
-        cancelReadTimeout();
+        if (readTimeout != null) {
+            readTimeout.cancel(false);
+        }
         discardUpload();
         pendingMessages.forEach(ReferenceCountUtil::release);
         pendingMessages.clear();
@@ -143,7 +146,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void startUpload(HttpRequest request, RequestRouter.Accepted accepted) {
-        upload = new Upload(request, new RequestBody(accepted.maxBodyBytes(), account), accepted.handler());
+        upload = new Upload(request, new RequestBody(accepted.route().maxBodyBytes(), account), accepted);
         if (accepted.principal() != null) {
             permit.setPrincipal(accepted.principal());
             if (!headMeter.admitAuthenticatedRequest()) {
@@ -170,13 +173,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (content instanceof LastHttpContent) {
             openRequests.requireAccepting();
             upload = null;
-            startResponse(current.request(), () -> {
-                try {
-                    return current.handler().apply(current.body().takeBytes());
-                } finally {
-                    current.body().releaseBudget();
-                }
-            });
+            isResponding = true;
+            if (current.accepted().route().isBlocking() || current.body().getSizeBytes() > HttpLimits.PRIVATE_BYTES) {
+                respondOnThread(current.request(), () -> invokeHandler(current).awaitFinalResponse());
+            } else {
+                respondOnEventLoop(current.request(), invokeHandler(current));
+            }
+        }
+    }
+
+    private static ApiResponse invokeHandler(Upload completeUpload) {
+        try {
+            return completeUpload
+                    .accepted()
+                    .handler()
+                    .apply(completeUpload.body().takeBytes());
+        } finally {
+            completeUpload.body().releaseBudget();
         }
     }
 
@@ -198,7 +211,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (HttpUtil.is100ContinueExpected(request)) {
             HttpUtil.setKeepAlive(request, false);
         }
-        startResponse(request, () -> response);
+        isResponding = true;
+        writeWholeBody(request, response);
     }
 
     private void discardUpload() {
@@ -208,39 +222,70 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void startResponse(HttpRequest request, Supplier<ApiResponse> responseSupplier) {
-        isResponding = true;
-        cancelReadTimeout();
+    private void respondOnEventLoop(HttpRequest request, ApiResponse response) {
+        if (response.continuation() instanceof PendingResponse pending) {
+            pending.startAttempt(channel.eventLoop(), () -> {
+                if (pending.isReady()) {
+                    writeWholeBody(request, response.awaitFinalResponse());
+                } else {
+                    respondOnThread(request, response::awaitFinalResponse);
+                }
+            });
+        } else {
+            writeWholeBody(request, response);
+        }
+    }
+
+    private void respondOnThread(HttpRequest request, Supplier<ApiResponse> responseSupplier) {
         Thread.startVirtualThread(() -> {
-            boolean keepAlive = false;
+            Runnable completion = channel::close;
             try {
                 ApiResponse response = request.method().equals(HttpMethod.GET)
                         ? RequestCancellation.callCancellably(channel, responseSupplier)
                         : responseSupplier.get();
-                keepAlive = writeResponse(request, response.awaitFinalResponse());
+                Consumer<LineStream> streamer = response.streamer();
+                if (streamer == null) {
+                    completion = () -> writeWholeBody(request, response);
+                } else if (writeStream(request, response, streamer)) {
+                    completion = this::finishResponse;
+                }
             } catch (RuntimeException exception) {
                 LOG.debug(
                         "HTTP response was truncated: {}",
                         ApiException.fromException(exception).getDetail());
             } finally {
-                channel.eventLoop().execute(keepAlive ? this::finishResponse : channel::close);
+                channel.eventLoop().execute(completion);
             }
         });
     }
 
-    private boolean writeResponse(HttpRequest request, ApiResponse response) {
+    // The next request starts in a task of its own, because the write may complete within the previous one's call.
+    private void writeWholeBody(HttpRequest request, ApiResponse response) {
+        updateKeepAlive(request);
+        responseWriter
+                .writeWholeBody(request, response)
+                .addListener(write -> channel.eventLoop()
+                        .execute(
+                                write.isSuccess() && HttpUtil.isKeepAlive(request)
+                                        ? this::finishResponse
+                                        : channel::close));
+    }
+
+    private boolean writeStream(HttpRequest request, ApiResponse response, Consumer<LineStream> streamer) {
+        updateKeepAlive(request);
+        // A change feed may never end, and its client resumes at another node.
+        openRequests.removeConnection(this);
+        channel.eventLoop().execute(() -> {
+            isStreaming = true;
+            closeRevokedStream();
+        });
+        return responseWriter.writeStream(request, response, streamer);
+    }
+
+    private void updateKeepAlive(HttpRequest request) {
         if (!openRequests.isKeepAliveEnabled()) {
             HttpUtil.setKeepAlive(request, false);
         }
-        if (response.streamer() != null) {
-            // A change feed may never end, and its client resumes at another node.
-            openRequests.removeConnection(this);
-            channel.eventLoop().execute(() -> {
-                isStreaming = true;
-                closeRevokedStream();
-            });
-        }
-        return responseWriter.writeResponse(request, response);
     }
 
     /** Any other response ends by itself, and the next request is authenticated again. */
@@ -264,20 +309,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    // Most requests only move the deadline, because a timer for each would cost more than parsing it.
     private void restartReadTimeout() {
-        cancelReadTimeout();
-        readTimeout = channel.eventLoop()
-                .schedule(this::handleReadTimeout, transferTimeout.toMillis(), TimeUnit.MILLISECONDS);
-    }
-
-    private void cancelReadTimeout() {
-        if (readTimeout != null) {
-            readTimeout.cancel(false);
+        readDeadlineNanos = channel.eventLoop().ticker().nanoTime() + transferTimeout.toNanos();
+        if (readTimeout == null) {
+            scheduleReadTimeout(transferTimeout.toNanos());
         }
     }
 
+    private void scheduleReadTimeout(long delayNanos) {
+        readTimeout = channel.eventLoop().schedule(this::handleReadTimeout, delayNanos, TimeUnit.NANOSECONDS);
+    }
+
     private void handleReadTimeout() {
-        if (upload == null) {
+        readTimeout = null;
+        if (isResponding) {
+            return;
+        }
+        long remainingNanos = readDeadlineNanos - channel.eventLoop().ticker().nanoTime();
+        if (remainingNanos > 0) {
+            scheduleReadTimeout(remainingNanos);
+        } else if (upload == null) {
             channel.close();
         } else {
             HttpUtil.setKeepAlive(upload.request(), false);

@@ -1,7 +1,6 @@
 package io.twinsite.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.buffer.BufferBudget;
@@ -32,12 +31,20 @@ final class RequestBody {
             throw new ApiException(ProblemCode.OVERLOADED, account.describeExhaustion(chunkBytes));
         }
         reservedBytes += chunkBytes;
-        bytes.writeRaw(ByteBufUtil.getBytes(chunk), 0, chunkBytes);
+        if (bytes.getSize() == 0) {
+            bytes = new ByteWriter(chunkBytes);
+        }
+        int offset = bytes.skipBytes(chunkBytes);
+        chunk.getBytes(chunk.readerIndex(), bytes.getBuffer(), offset, chunkBytes);
+    }
+
+    int getSizeBytes() {
+        return bytes.getSize();
     }
 
     /** Returns the body, which stays reserved until {@link #releaseBudget}. */
     byte[] takeBytes() {
-        byte[] body = bytes.toByteArray();
+        byte[] body = bytes.getSize() == bytes.getBuffer().length ? bytes.getBuffer() : bytes.toByteArray();
         bytes = new ByteWriter(0);
         return body;
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides from a request's line and headers, before its body is read, who answers it. */
+/** Decides from a request's line and headers, before its body is read, who answers it. Each connection has its own. */
 final class RequestRouter {
     private static final Logger AUDIT_LOG = LoggerFactory.getLogger("audit");
     private static final int MAX_AUDITED_BODY_BYTES = 1024;
@@ -34,7 +34,7 @@ final class RequestRouter {
     sealed interface Decision {}
 
     /** The request is answered by applying {@code handler} to its body. The handler does not throw. */
-    record Accepted(@Nullable Principal principal, int maxBodyBytes, Function<byte[], ApiResponse> handler)
+    record Accepted(@Nullable Principal principal, Route route, Function<byte[], ApiResponse> handler)
             implements Decision {}
 
     /** The request is answered with {@code response}, and its body is discarded. */
@@ -43,8 +43,8 @@ final class RequestRouter {
     private final RouteTable routeTable;
     private final AccessControl accessControl;
 
-    RequestRouter(List<Route> routes, Authenticator authenticator) {
-        this.routeTable = new RouteTable(routes);
+    RequestRouter(RouteTable routeTable, Authenticator authenticator) {
+        this.routeTable = routeTable;
         this.accessControl = new AccessControl(authenticator);
     }
 
@@ -77,7 +77,7 @@ final class RequestRouter {
             requireCoding(request, HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
         var parameters = new Parameters(match, request.uri());
-        return new Accepted(principal, route.maxBodyBytes(), body -> {
+        return new Accepted(principal, route, body -> {
             var apiRequest = new ApiRequest(principal, parameters, request.headers(), body);
             if (principal == null || !isAudited(route)) {
                 return invokeHandler(route, apiRequest);
@@ -93,6 +93,9 @@ final class RequestRouter {
 
     /** A body with any other coding would be stored without being decoded. */
     private static void requireCoding(HttpRequest request, AsciiString header, AsciiString supportedCoding) {
+        if (!request.headers().contains(header)) {
+            return;
+        }
         request.headers().getAll(header).stream()
                 .flatMap(value -> Stream.of(value.split(",", -1)))
                 .map(String::strip)

@@ -2,8 +2,10 @@ package io.twinsite.server.http;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpStatusClass;
@@ -14,7 +16,7 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.buffer.BufferBudget;
 import java.util.function.Consumer;
 
-/** Writes one connection's responses from handler threads, and blocks until the socket has taken them. */
+/** Writes one connection's responses. */
 final class ResponseWriter {
 
     private final Channel channel;
@@ -25,23 +27,35 @@ final class ResponseWriter {
         this.account = account;
     }
 
-    /** Returns whether the connection can carry another request. */
-    boolean writeResponse(HttpRequest request, ApiResponse response) {
+    /** Writes a response without a streamer. The result completes when the socket has taken it. */
+    ChannelFuture writeWholeBody(HttpRequest request, ApiResponse response) {
         int bodyBytes = response.body().length;
         if (reportsEffect(request, response)) {
             account.reserveBytes(bodyBytes);
         } else if (!account.tryReserve(bodyBytes)) {
             response.onWritten().run();
             var overload = new ApiException(ProblemCode.OVERLOADED, account.describeExhaustion(bodyBytes));
-            return writeResponse(request, ApiResponse.ofProblem(overload));
+            return writeWholeBody(request, ApiResponse.ofProblem(overload));
         }
-        try {
-            Consumer<LineStream> streamer = response.streamer();
-            return streamer == null
-                    ? writeWholeBody(request, response)
-                    : writeStreamedBody(request, response, streamer);
-        } finally {
+        var message = new DefaultFullHttpResponse(
+                request.protocolVersion(),
+                response.status(),
+                Unpooled.wrappedBuffer(response.body()),
+                response.headers(),
+                EmptyHttpHeaders.INSTANCE);
+        HttpUtil.setContentLength(message, bodyBytes);
+        HttpUtil.setKeepAlive(message, HttpUtil.isKeepAlive(request));
+        return channel.writeAndFlush(message).addListener(_ -> {
             account.releaseBytes(bodyBytes);
+            response.onWritten().run();
+        });
+    }
+
+    /** Blocks until the socket has taken the response, and returns whether the connection can carry another request. */
+    boolean writeStream(HttpRequest request, ApiResponse response, Consumer<LineStream> streamer) {
+        try {
+            return writeStreamedBody(request, response, streamer);
+        } finally {
             response.onWritten().run();
         }
     }
@@ -51,15 +65,6 @@ final class ResponseWriter {
         return !request.method().equals(HttpMethod.GET)
                 && !request.method().equals(HttpMethod.HEAD)
                 && response.status().codeClass() == HttpStatusClass.SUCCESS;
-    }
-
-    private boolean writeWholeBody(HttpRequest request, ApiResponse response) {
-        var message = new DefaultFullHttpResponse(
-                request.protocolVersion(), response.status(), Unpooled.wrappedBuffer(response.body()));
-        message.headers().set(response.headers());
-        HttpUtil.setContentLength(message, response.body().length);
-        HttpUtil.setKeepAlive(message, HttpUtil.isKeepAlive(request));
-        return writeMessage(message) && HttpUtil.isKeepAlive(request);
     }
 
     private boolean writeStreamedBody(HttpRequest request, ApiResponse response, Consumer<LineStream> streamer) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param pathTemplate a path in which {@code {name}} matches one segment
  * @param permission what the user's role must allow, or null if the route needs no credentials
  * @param queryParameters the accepted query parameters; any other is an error
+ * @param isBlocking false if the handler may run on the event loop for a body of up to {@link HttpLimits#PRIVATE_BYTES}
  */
 public record Route(
         HttpMethod method,
@@ -18,10 +19,11 @@ public record Route(
         @Nullable Permission permission,
         Handler handler,
         List<String> queryParameters,
-        int maxBodyBytes) {
+        int maxBodyBytes,
+        boolean isBlocking) {
     private static final int DEFAULT_MAX_BODY_BYTES = 64 << 10;
 
-    /** Answers a request on a virtual thread, or throws {@link ApiException}. */
+    /** Answers a request, by default on a virtual thread, or throws {@link ApiException}. */
     @FunctionalInterface
     public interface Handler {
         ApiResponse handleRequest(ApiRequest request);
@@ -33,7 +35,7 @@ public record Route(
             @Nullable Permission permission,
             Handler handler,
             String... queryParameters) {
-        this(method, pathTemplate, permission, handler, List.of(queryParameters), DEFAULT_MAX_BODY_BYTES);
+        this(method, pathTemplate, permission, handler, List.of(queryParameters), DEFAULT_MAX_BODY_BYTES, true);
     }
 
     /** Returns whether the body may hold documents, which must not reach a log. Only those need a higher limit. */
@@ -42,6 +44,10 @@ public record Route(
     }
 
     public Route withMaxBodyBytes(int newMaxBodyBytes) {
-        return new Route(method, pathTemplate, permission, handler, queryParameters, newMaxBodyBytes);
+        return new Route(method, pathTemplate, permission, handler, queryParameters, newMaxBodyBytes, isBlocking);
+    }
+
+    public Route withoutBlocking() {
+        return new Route(method, pathTemplate, permission, handler, queryParameters, maxBodyBytes, false);
     }
 }

@@ -4,48 +4,76 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the routes of a request path. */
 final class RouteTable {
     /** A route and the still percent-encoded values of its placeholders. */
     record Match(Route route, Map<String, String> pathParameters) {}
 
-    private record Entry(Route route, String[] templateSegments) {}
+    /** At each index, either {@code literals} or {@code parameterNames} has a null. */
+    private record Entry(
+            Route route,
+            @Nullable String[] literals,
+            @Nullable String[] parameterNames) {
+        static Entry fromRoute(Route route) {
+            @Nullable String[] literals = route.pathTemplate().split("/", -1);
+            @Nullable String[] parameterNames = new String[literals.length];
+            for (int index = 0; index < literals.length; index++) {
+                String segment = literals[index];
+                if (segment != null && segment.startsWith("{")) {
+                    parameterNames[index] = segment.substring(1, segment.length() - 1);
+                    literals[index] = null;
+                }
+            }
+            return new Entry(route, literals, parameterNames);
+        }
+
+        boolean matchesSegments(String[] segments) {
+            if (segments.length != literals.length) {
+                return false;
+            }
+            for (int index = segments.length - 1; index >= 0; index--) {
+                if (literals[index] != null && !segments[index].equals(literals[index])) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        Map<String, String> extractParameters(String[] segments) {
+            var pathParameters = HashMap.<String, String>newHashMap(1);
+            for (int index = 0; index < segments.length; index++) {
+                String name = parameterNames[index];
+                if (name != null) {
+                    pathParameters.put(name, segments[index]);
+                }
+            }
+            return pathParameters;
+        }
+    }
 
     private final List<Entry> entries;
 
     RouteTable(List<Route> routes) {
-        entries = routes.stream()
-                .map(route -> new Entry(route, route.pathTemplate().split("/", -1)))
-                .toList();
+        entries = routes.stream().map(Entry::fromRoute).toList();
     }
 
     /** Returns one match for each method that {@code rawPath} supports. A literal path overrides a template. */
     List<Match> findMatches(String rawPath) {
         String[] segments = rawPath.split("/", -1);
         var matches = new ArrayList<Match>();
+        boolean hasLiteralMatch = false;
         for (Entry entry : entries) {
-            if (entry.templateSegments().length == segments.length) {
-                matchSegments(entry, segments).ifPresent(matches::add);
+            if (entry.matchesSegments(segments)) {
+                var match = new Match(entry.route(), entry.extractParameters(segments));
+                hasLiteralMatch |= match.pathParameters().isEmpty();
+                matches.add(match);
             }
         }
-        if (matches.stream().anyMatch(match -> match.pathParameters().isEmpty())) {
+        if (hasLiteralMatch) {
             matches.removeIf(match -> !match.pathParameters().isEmpty());
         }
         return matches;
-    }
-
-    private static Optional<Match> matchSegments(Entry entry, String[] segments) {
-        var pathParameters = new HashMap<String, String>();
-        for (int index = 0; index < segments.length; index++) {
-            String template = entry.templateSegments()[index];
-            if (template.startsWith("{")) {
-                pathParameters.put(template.substring(1, template.length() - 1), segments[index]);
-            } else if (!template.equals(segments[index])) {
-                return Optional.empty();
-            }
-        }
-        return Optional.of(new Match(entry.route(), pathParameters));
     }
 }

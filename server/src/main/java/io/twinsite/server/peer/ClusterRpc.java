@@ -35,10 +35,10 @@ public final class ClusterRpc implements PeerListener {
     /** A response of up to this size waits while its connection is full. A larger one is replaced by a failure. */
     private static final int MAX_WAITING_RESPONSE_BYTES = 128 << 10;
 
-    private static final Duration RESPONSE_RETRY_INTERVAL = Duration.ofMillis(20);
+    public static final Duration RESPONSE_RETRY_INTERVAL = Duration.ofMillis(20);
 
-    /** The timeout of a forwarded write. */
-    private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(1);
+    /** The retries last for the timeout of a forwarded write. */
+    public static final long RESPONSE_RETRY_COUNT = Duration.ofMinutes(1).dividedBy(RESPONSE_RETRY_INTERVAL);
 
     private record PendingCall(NodeId target, CompletableFuture<byte[]> result, Future<?> timer) {}
 
@@ -184,8 +184,7 @@ public final class ClusterRpc implements PeerListener {
         byte[] request = reader.readBytes();
         handlerExecutor.execute(() -> {
             byte[] response = runHandler(callId, method, request);
-            eventLoop.execute(() ->
-                    sendResponse(connection, callId, response, RESPONSE_TIMEOUT.dividedBy(RESPONSE_RETRY_INTERVAL)));
+            eventLoop.execute(() -> sendResponse(connection, callId, response, RESPONSE_RETRY_COUNT));
         });
     }
 

@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Sends the calls for a node that does not answer health probes through another node of this site. Thread-safe. */
 public final class RpcRelay {
-    /** Nodes send probes only from cluster version 2 on, so every relay has this method. */
     static final String METHOD = "rpc.relay";
 
     private final NodeId self;
@@ -32,6 +31,10 @@ public final class RpcRelay {
         unreachableNodes = nodes;
     }
 
+    public boolean needsRelay(NodeId target) {
+        return unreachableNodes.contains(target);
+    }
+
     /** Returns the reachable nodes of this site in rotation, unless every node of {@code targetSite} is reachable. */
     public Optional<NodeId> selectRelay(Site targetSite) {
         if (unreachableNodes.stream().noneMatch(node -> node.site() == targetSite)) {
@@ -47,7 +50,7 @@ public final class RpcRelay {
 
     /** Runs the handler at most once: the direct call follows a relayed one only if that was certainly not forwarded. */
     CompletableFuture<byte[]> callNode(NodeId target, String method, byte[] request, Duration timeout) {
-        Optional<NodeId> relay = unreachableNodes.contains(target) ? selectRelay(target.site()) : Optional.empty();
+        Optional<NodeId> relay = needsRelay(target) ? selectRelay(target.site()) : Optional.empty();
         if (relay.isEmpty()) {
             return rpc.callDirectly(target, method, request, timeout);
         }

@@ -65,7 +65,7 @@ public final class Authenticator {
 
     /** Returns whether the password and the role with which {@code principal} was authenticated still apply. */
     @SuppressWarnings("ReferenceEquality") // Each version of an account has its own instance.
-    boolean isCurrent(Principal principal) {
+    public boolean isCurrent(Principal principal) {
         return getAccount(principal.name()).principal() == principal;
     }
 

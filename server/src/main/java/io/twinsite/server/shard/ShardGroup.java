@@ -34,6 +34,10 @@ public final class ShardGroup {
         runners.get(shardIndex).submitBatch(batch);
     }
 
+    public ShardRunner getRunner(int shardIndex) {
+        return runners.get(shardIndex);
+    }
+
     public <T> CompletableFuture<T> callShard(int shardIndex, Function<Shard, T> function) {
         return runners.get(shardIndex).callShard(function);
     }

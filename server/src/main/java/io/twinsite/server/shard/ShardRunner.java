@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one {@link Shard} from one event loop. Every input schedules a flush behind the inputs that are already
@@ -43,6 +44,7 @@ public final class ShardRunner implements PeerListener {
     private final Runnable pollTask = this::preparePoll;
     private final Runnable timerTask = this::scheduleFlush;
     private final ShardLatencies latencies;
+    private @Nullable PeerListener gateway;
     private long turnStartNanos;
     private boolean isFlushScheduled;
     private boolean isPollTaskScheduled;
@@ -70,6 +72,11 @@ public final class ShardRunner implements PeerListener {
 
     public PeerChannel getPeerChannel() {
         return peerChannel;
+    }
+
+    /** Sets the receiver of forwarded requests and responses. Call it on the event loop, before any peer connects. */
+    public void setGateway(PeerListener listener) {
+        gateway = listener;
     }
 
     /** Starts the timer. The shard's replicas must be open. */
@@ -101,7 +108,7 @@ public final class ShardRunner implements PeerListener {
     }
 
     /** Must be called on this shard's event loop. */
-    void submitBatch(RequestBatch batch) {
+    public void submitBatch(RequestBatch batch) {
         long nowNanos = System.nanoTime();
         for (int index = 0; index < batch.getRequestCount(); index++) {
             if (batch.getCallback(index) instanceof TimedCallback timedCallback) {
@@ -132,6 +139,10 @@ public final class ShardRunner implements PeerListener {
 
     @Override
     public void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length) {
+        if (gateway != null && (kind == FrameKind.FORWARDED_REQUESTS || kind == FrameKind.FORWARDED_RESPONSES)) {
+            gateway.onFrame(connection, kind, buffer, length);
+            return;
+        }
         scheduleFlush();
         try {
             shard.receiveFrame(connection.getPeer(), connection.getPeerShard(), kind, buffer, length);
@@ -146,11 +157,17 @@ public final class ShardRunner implements PeerListener {
     @Override
     public void onConnected(NodeId peer, int peerShardCount) {
         deliverInput(() -> shard.onPeerConnected(peer, peerShardCount));
+        if (gateway != null) {
+            gateway.onConnected(peer, peerShardCount);
+        }
     }
 
     @Override
     public void onDisconnected(NodeId peer) {
         deliverInput(() -> shard.onPeerDisconnected(peer));
+        if (gateway != null) {
+            gateway.onDisconnected(peer);
+        }
     }
 
     private void deliverInput(Runnable input) {

@@ -8,10 +8,10 @@ import io.twinsite.partition.proposal.LeaderState;
 import java.util.List;
 
 /** Measures requests that are not yet validated. */
-final class RequestSizes {
+public final class RequestSizes {
     private RequestSizes() {}
 
-    static int estimateHeapBytes(Request request) {
+    public static int estimateHeapBytes(Request request) {
         int sizeBytes = LeaderState.REQUEST_OVERHEAD_BYTES + getBodyBytes(request);
         if (!(request instanceof Request.Write write)) {
             return sizeBytes;

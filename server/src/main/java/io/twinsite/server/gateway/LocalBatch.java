@@ -1,0 +1,59 @@
+package io.twinsite.server.gateway;
+
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.SmallWrite;
+import io.twinsite.partition.api.Update;
+import io.twinsite.shard.admission.RequestBatch;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the requests of {@link DocumentCall}s at one shard, in batches like those of the KV port. */
+final class LocalBatch {
+    private final GatewayHost host;
+    private final RequestBatch batch = new RequestBatch();
+
+    LocalBatch(GatewayHost host) {
+        this.host = host;
+    }
+
+    /** {@code listener} is that of {@link DocumentCall}, but runs within the shard's step, and so must not throw. */
+    void addRequest(Request request, Consumer<@Nullable Response> listener) {
+        if (request instanceof Request.Get && !host.isDocumentWithin(request.key(), DocumentCall.MAX_BODY_BYTES)) {
+            listener.accept(null);
+            return;
+        }
+        Consumer<Response> callback = response -> listener.accept(filterResponse(response));
+        if (request
+                        instanceof
+                        Request.Write(var key, Update.Put(int flags, byte[] body), Condition condition, boolean isAsync)
+                && !isAsync
+                && body.length <= SmallWrite.MAX_VALUE_BYTES) {
+            batch.getValues().writeRaw(body, 0, body.length);
+            batch.addSmallWrite(key, callback).setPut(condition, flags, body.length);
+        } else {
+            batch.addRequest(request, callback);
+        }
+        if (batch.isFull()) {
+            submitRequests();
+        }
+    }
+
+    void submitRequests() {
+        if (batch.getRequestCount() > 0) {
+            host.submitBatch(batch);
+            batch.clear();
+        }
+    }
+
+    private static @Nullable Response filterResponse(Response response) {
+        return switch (response) {
+            case Response.Failure failure when failure.code() == ErrorCode.NOT_LEADER -> null;
+            case Response.Found found
+            when found.document().content().body().length > DocumentCall.MAX_BODY_BYTES -> null;
+            default -> DocumentGateway.omitLockedBody(response);
+        };
+    }
+}
