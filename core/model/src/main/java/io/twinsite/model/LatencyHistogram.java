@@ -18,6 +18,7 @@ public final class LatencyHistogram {
     private static final double NANOS_PER_SECOND = 1e9;
 
     private final AtomicLongArray values = new AtomicLongArray(BUCKET_COUNT + 1);
+    private int lastBucket;
 
     /** Returns the inclusive upper bound of a bucket. */
     public static double getUpperBoundSeconds(int bucket) {
@@ -27,8 +28,13 @@ public final class LatencyHistogram {
     }
 
     public void recordNanos(long nanos) {
-        int index = Arrays.binarySearch(UPPER_BOUNDS_NANOS, nanos);
-        addValue(index >= 0 ? index : -index - 1, 1);
+        // The requests of a batch have similar times.
+        if ((lastBucket < UPPER_BOUNDS_NANOS.length && nanos > UPPER_BOUNDS_NANOS[lastBucket])
+                || (lastBucket > 0 && nanos <= UPPER_BOUNDS_NANOS[lastBucket - 1])) {
+            int index = Arrays.binarySearch(UPPER_BOUNDS_NANOS, nanos);
+            lastBucket = index >= 0 ? index : -index - 1;
+        }
+        addValue(lastBucket, 1);
         addValue(SUM_INDEX, nanos);
     }
 

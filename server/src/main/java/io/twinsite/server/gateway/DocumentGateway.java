@@ -85,7 +85,7 @@ public final class DocumentGateway {
         var gateway = new ShardGateway(
                 new NodeGatewayHost(services, router, runner, shard),
                 services.config().partitionCount(),
-                shard.getStoreContext().getResourceLimits().getMemory());
+                runner.getMemory());
         runner.setGateway(gateway);
         return gateway;
     }

@@ -5,9 +5,11 @@ import io.twinsite.model.Key;
 import io.twinsite.model.MapRevision;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.protocol.kv.ClusterMap;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.shard.admission.RequestBatch;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** What the KV port needs from its node. Thread-safe. */
 interface KvBackend {
@@ -17,6 +19,12 @@ interface KvBackend {
     int getShardCount();
 
     EventExecutor getShardExecutor(int shardIndex);
+
+    /** Returns the root budget of the shard that runs on {@code shardExecutor}. */
+    MemoryBudget getShardMemory(EventExecutor shardExecutor);
+
+    /** Returns the least nanoseconds between two flushes of a connection on {@code shardExecutor}, for use on that executor. */
+    LongSupplier getFlushInterval(EventExecutor shardExecutor);
 
     /** Called on the executor of the shard. Keeps no reference to {@code batch}. */
     void submitBatch(int shardIndex, RequestBatch batch);

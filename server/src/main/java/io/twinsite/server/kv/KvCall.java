@@ -10,31 +10,52 @@ import io.twinsite.protocol.kv.OutgoingFrame;
 import io.twinsite.server.shard.ShardLatencies.Stage;
 import io.twinsite.server.shard.TimedCallback;
 import io.twinsite.shard.admission.RequestBatch;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One document command from its decoding to its response. For a successful write, it is that response's frame too. */
+/**
+ * One document command from its decoding to its response. For a successful write, it is that response's frame too, and is
+ * then reused. It copies the response's fields, because the collector tracks references from old objects to new ones.
+ */
 final class KvCall extends TimedCallback implements OutgoingFrame {
     /** What a request holds while it waits for its response. By then the store accounts for its body. */
     static final int PENDING_BYTES = 128;
 
     private final RequestDispatcher dispatcher;
-    private final ResponseOptions options;
-    private final int opcode;
-    private final int opaque;
-    private final int frameBytes;
+    private ResponseOptions options = ResponseOptions.DEFAULTS;
+    private int opcode;
+    private int opaque;
+    private int frameBytes;
     private @Nullable PathLookup lookup;
     private boolean hasZeroToken;
-    private Response.@Nullable Written written;
+    private long cas;
+    private long token;
+    private long eastTimestamp;
+    private long westTimestamp;
 
-    /** The connection's account must hold {@code frameBytes} and {@link #getPendingBytes} for this call. */
-    KvCall(RequestDispatcher dispatcher, @Nullable Stage stage, int opcode, int opaque, int frameBytes) {
-        super(stage, dispatcher.getReadNanos());
+    KvCall(RequestDispatcher dispatcher) {
         this.dispatcher = dispatcher;
-        this.options = dispatcher.getResponseOptions();
-        this.opcode = opcode;
-        this.opaque = opaque;
-        this.frameBytes = frameBytes;
+    }
+
+    /** The connection's account must hold {@code newFrameBytes} and {@link #getPendingBytes} for this call. */
+    void startCommand(
+            @Nullable Stage stage,
+            long readNanos,
+            ResponseOptions newOptions,
+            int newOpcode,
+            int newOpaque,
+            int newFrameBytes) {
+        startTiming(stage, readNanos);
+        options = newOptions;
+        opcode = newOpcode;
+        opaque = newOpaque;
+        frameBytes = newFrameBytes;
+        lookup = null;
+        hasZeroToken = false;
+    }
+
+    /** Runs on the connection's event loop, after {@link #writeTo}. */
+    void recycleCall() {
+        dispatcher.recycleCall(this);
     }
 
     /** Releases the frames of {@code batch}, with one update of an account for each run of its requests. */
@@ -76,8 +97,11 @@ final class KvCall extends TimedCallback implements OutgoingFrame {
 
     @Override
     protected void handleResponse(Response response) {
-        if (response instanceof Response.Written success) {
-            written = success;
+        if (response instanceof Response.Written written) {
+            cas = written.cas();
+            token = ResponseOptions.selectToken(written, hasZeroToken);
+            eastTimestamp = written.vector().east();
+            westTimestamp = written.vector().west();
         }
         dispatcher.completeCall(this, response);
     }
@@ -89,7 +113,6 @@ final class KvCall extends TimedCallback implements OutgoingFrame {
 
     @Override
     public void writeTo(ByteBuf output) {
-        var response = Objects.requireNonNull(written);
         int extrasBytes = options.getWriteExtrasBytes();
         new KvHeader(
                         KvMagic.RESPONSE,
@@ -97,12 +120,12 @@ final class KvCall extends TimedCallback implements OutgoingFrame {
                         KvFrame.DATATYPE_RAW,
                         KvStatus.SUCCESS,
                         opaque,
-                        response.cas(),
+                        cas,
                         0,
                         extrasBytes,
                         0,
                         0)
                 .writeTo(output);
-        options.writeExtras(response, hasZeroToken, output);
+        options.writeExtras(token, eastTimestamp, westTimestamp, output);
     }
 }

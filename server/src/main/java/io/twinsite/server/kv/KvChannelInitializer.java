@@ -3,6 +3,7 @@ package io.twinsite.server.kv;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.server.buffer.BufferBudget;
@@ -33,8 +34,7 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
     private final BufferBudget budget;
     private final ClusterMapCache maps;
     private final Set<KvConnection> connections = ConcurrentHashMap.newKeySet();
-    private final Map<EventExecutor, ClusterMapBroadcaster> broadcastersByLoop = new ConcurrentHashMap<>();
-    private final Map<EventExecutor, RequestBatcher> batchers = new ConcurrentHashMap<>();
+    private final Map<EventLoop, KvLoop> loops = new ConcurrentHashMap<>();
     private final ConnectionLimiter connectionLimiter;
 
     /** Creates the initializer of a node whose shards run on {@code shardLoops}, in shard order. */
@@ -58,7 +58,8 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
         connectionLimiter = new ConnectionLimiter(
                 authenticator, () -> ConnectionLimiter.computeConnectionLimit(maxConnectionCount, DESCRIPTOR_SHARE));
         maps = new ClusterMapCache(backend);
-        backend.addMapListener(() -> broadcastersByLoop.values().forEach(ClusterMapBroadcaster::onMapChanged));
+        backend.addMapListener(
+                () -> loops.values().forEach(loop -> loop.broadcaster().onMapChanged()));
     }
 
     public boolean hasUnsentResponses() {
@@ -71,18 +72,17 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
         if (permit == null) {
             return;
         }
-        channel.config()
-                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_POLL));
+        KvLoop loop = loops.computeIfAbsent(channel.eventLoop(), eventLoop -> KvLoop.createLoop(backend, eventLoop));
+        var readAllocator = tlsContext == null ? loop.readBuffer() : new AdaptiveRecvByteBufAllocator();
+        channel.config().setRecvByteBufAllocator(readAllocator.maxMessagesPerRead(MAX_READS_PER_POLL));
         if (tlsContext != null) {
             channel.pipeline().addLast(TlsHandshakes.createHandler(tlsContext, channel));
         }
-        var batcher =
-                batchers.computeIfAbsent(channel.eventLoop(), eventLoop -> new RequestBatcher(backend, eventLoop));
         var connection = new KvConnection(
-                channel, new KvSession(authenticator, tlsContext != null), backend, maps, batcher, budget, permit);
+                channel, new KvSession(authenticator, tlsContext != null), backend, maps, loop, budget, permit);
         channel.pipeline().addLast(connection);
         connections.add(connection);
-        var broadcaster = broadcastersByLoop.computeIfAbsent(channel.eventLoop(), ClusterMapBroadcaster::new);
+        var broadcaster = loop.broadcaster();
         Runnable notifier = connection.getNotifier()::notifyClient;
         broadcaster.addNotifier(notifier);
         channel.closeFuture().addListener(_ -> {

@@ -56,16 +56,16 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
             KvSession session,
             KvBackend backend,
             ClusterMapCache maps,
-            RequestBatcher batcher,
+            KvLoop loop,
             BufferBudget budget,
             ConnectionLimiter.Permit permit) {
         this.permit = permit;
         this.channel = channel;
         this.session = session;
         account = budget.openAccount();
-        writer = new ResponseWriter(channel, account);
+        writer = new ResponseWriter(channel, account, loop.flusher());
         notifier = new ClusterMapNotifier(channel, session, maps, writer);
-        dispatcher = new RequestDispatcher(backend, channel, account, writer, notifier, session, batcher);
+        dispatcher = new RequestDispatcher(backend, channel, account, writer, notifier, session, loop);
         smallWriteDecoder = new SmallWriteDecoder(dispatcher, backend.getPartitionCount());
     }
 
@@ -88,6 +88,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         releasePartialFrame();
+        dispatcher.releaseIdleCalls();
     }
 
     @Override
@@ -242,6 +243,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     }
 
     private void detectStall() {
+        dispatcher.releaseIdleCalls();
         if (handshakeDetector.recordSample(session.isAuthenticated() ? StallDetector.IDLE : 0)) {
             closeChannel();
         } else if (outputDetector.recordSample(writer.getBlockedBatchNumber())) {

@@ -7,6 +7,7 @@ import io.twinsite.partition.api.Verdict;
 import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.protocol.kv.KvStatus;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.gateway.VerdictGateway;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.node.NodeServices;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 
 /** Connects the KV port to a running node. */
 record NodeBackend(
@@ -53,6 +55,16 @@ record NodeBackend(
     @Override
     public EventExecutor getShardExecutor(int shardIndex) {
         return shardLoops.get(shardIndex);
+    }
+
+    @Override
+    public MemoryBudget getShardMemory(EventExecutor shardExecutor) {
+        return services.shards().getRunner(shardLoops.indexOf(shardExecutor)).getMemory();
+    }
+
+    @Override
+    public LongSupplier getFlushInterval(EventExecutor shardExecutor) {
+        return services.shards().getRunner(shardLoops.indexOf(shardExecutor))::getFlushIntervalNanos;
     }
 
     @Override

@@ -170,6 +170,10 @@ record PathLookup(List<PathSpec> specs, boolean includesBody, boolean accessDele
         } catch (MalformedDataException _) {
             return PathResult.ofStatus(KvStatus.PATH_INVALID);
         }
+        byte[] version = spec.operation() == PathSpec.GET ? VirtualAttributes.findVersionJson(names, found) : null;
+        if (version != null) {
+            return new PathResult(KvStatus.SUCCESS, version);
+        }
         byte[] json = findAttribute(names.getFirst(), found);
         if (json == null) {
             return PathResult.ofStatus(KvStatus.PATH_NOT_FOUND);

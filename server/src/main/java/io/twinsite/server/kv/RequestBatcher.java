@@ -1,6 +1,7 @@
 package io.twinsite.server.kv;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.shard.admission.RequestBatch;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -10,17 +11,17 @@ import org.jspecify.annotations.Nullable;
  * Confined to that loop, except that a batch returns from the thread of its shard.
  */
 final class RequestBatcher {
-    /** A new batch grows with its requests, so only the idle ones need a limit. */
-    private static final int MAX_IDLE_BYTES = 2 << 20;
-
     private final KvBackend backend;
     private final EventExecutor eventLoop;
     private final @Nullable RequestBatch[] openBatches;
     private final ArrayDeque<RequestBatch> idleBatches = new ArrayDeque<>();
+    private final MemoryBudget idleMemory;
     private final Runnable submitTask = this::submitOpenBatches;
     private boolean isSubmitScheduled;
 
-    RequestBatcher(KvBackend backend, EventExecutor eventLoop) {
+    /** A new batch grows with its requests, so only the idle ones need a limit, which is {@code idleMemory}. */
+    RequestBatcher(KvBackend backend, EventExecutor eventLoop, MemoryBudget idleMemory) {
+        this.idleMemory = idleMemory;
         this.backend = backend;
         this.eventLoop = eventLoop;
         openBatches = new RequestBatch[backend.getShardCount()];
@@ -79,11 +80,16 @@ final class RequestBatcher {
     }
 
     private synchronized RequestBatch takeBatch() {
-        return idleBatches.isEmpty() ? new RequestBatch() : idleBatches.removeLast();
+        if (idleBatches.isEmpty()) {
+            return new RequestBatch();
+        }
+        idleMemory.releaseBytes(RequestBatch.MAX_RETAINED_BYTES);
+        return idleBatches.removeLast();
     }
 
     private synchronized void returnBatch(RequestBatch batch) {
-        if (idleBatches.size() < MAX_IDLE_BYTES / RequestBatch.MAX_RETAINED_BYTES) {
+        if (idleMemory.hasCapacity()) {
+            idleMemory.reserveBytes(RequestBatch.MAX_RETAINED_BYTES);
             idleBatches.addLast(batch);
         }
     }

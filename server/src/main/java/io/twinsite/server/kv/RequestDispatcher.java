@@ -8,9 +8,12 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvStatus;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.buffer.BufferBudget;
+import io.twinsite.server.shard.ShardLatencies.Stage;
 import io.twinsite.server.shard.TimedCallback;
 import io.twinsite.shard.admission.RequestBatch;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,8 @@ final class RequestDispatcher {
     private final ClusterMapNotifier notifier;
     private final KvSession session;
     private final RequestBatcher batcher;
+    private final MemoryBudget idleCallMemory;
+    private ArrayDeque<KvCall> idleCalls = new ArrayDeque<>(0);
     private long readNanos;
 
     RequestDispatcher(
@@ -33,14 +38,15 @@ final class RequestDispatcher {
             ResponseWriter writer,
             ClusterMapNotifier notifier,
             KvSession session,
-            RequestBatcher batcher) {
+            KvLoop loop) {
         this.backend = backend;
         this.channel = channel;
         this.account = account;
         this.writer = writer;
         this.notifier = notifier;
         this.session = session;
-        this.batcher = batcher;
+        batcher = loop.batcher();
+        idleCallMemory = loop.idleCalls();
     }
 
     /** Starts the timing of the commands in the bytes that were just read. */
@@ -48,12 +54,32 @@ final class RequestDispatcher {
         readNanos = System.nanoTime();
     }
 
-    long getReadNanos() {
-        return readNanos;
+    /** Returns a call for a command in the bytes that were just read. */
+    KvCall startCall(@Nullable Stage stage, int opcode, int opaque, int frameBytes) {
+        KvCall call = idleCalls.pollLast();
+        if (call == null) {
+            call = new KvCall(this);
+        } else {
+            idleCallMemory.releaseBytes(KvCall.PENDING_BYTES);
+        }
+        call.startCommand(stage, readNanos, session.getResponseOptions(), opcode, opaque, frameBytes);
+        return call;
     }
 
-    ResponseOptions getResponseOptions() {
-        return session.getResponseOptions();
+    /** Keeps {@code call} for a later command. Nothing else may refer to it. */
+    void recycleCall(KvCall call) {
+        if (idleCallMemory.hasCapacity() && channel.isOpen()) {
+            idleCallMemory.reserveBytes(KvCall.PENDING_BYTES);
+            idleCalls.addLast(call);
+        }
+    }
+
+    /** Leaves the memory for idle calls to the connections that are busy now. */
+    void releaseIdleCalls() {
+        if (!idleCalls.isEmpty()) {
+            idleCallMemory.releaseBytes((long) idleCalls.size() * KvCall.PENDING_BYTES);
+            idleCalls = new ArrayDeque<>(0);
+        }
     }
 
     BufferBudget.Account getAccount() {
@@ -86,8 +112,8 @@ final class RequestDispatcher {
                             .thenApply(verdict -> PathLookup.createVerdictResponse(reply, verdict)));
             return;
         }
-        var call = new KvCall(
-                this, TimedCallback.selectStage(request), frame.opcode(), frame.opaque(), frame.getSizeBytes());
+        KvCall call =
+                startCall(TimedCallback.selectStage(request), frame.opcode(), frame.opaque(), frame.getSizeBytes());
         call.setLookup(lookup);
         call.setHasZeroToken(ResponseEncoder.namesOnlyLocalAttributes(request));
         account.reserveBytes((long) frame.getSizeBytes() + call.getPendingBytes());

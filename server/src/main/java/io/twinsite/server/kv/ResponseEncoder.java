@@ -61,8 +61,12 @@ record ResponseEncoder(ReplyFactory reply, @Nullable PathLookup lookup, Response
 
     private KvFrame encodeCounted(Response.Counted counted) {
         byte[] extras = new byte[options.getWriteExtrasBytes()];
+        VersionVector vector = counted.written().vector();
         options.writeExtras(
-                counted.written(), hasZeroToken, Unpooled.wrappedBuffer(extras).clear());
+                ResponseOptions.selectToken(counted.written(), hasZeroToken),
+                vector.east(),
+                vector.west(),
+                Unpooled.wrappedBuffer(extras).clear());
         return reply.createResponse(
                 KvStatus.SUCCESS, counted.written().cas(), extras, encodeCounters(counted.counters()));
     }

@@ -21,17 +21,17 @@ record ResponseOptions(boolean includeVector, boolean includeToken, boolean hasE
         return (includeToken ? TOKEN_BYTES : 0) + (includeVector ? VECTOR_BYTES : 0);
     }
 
-    /** Writes the {@link #getWriteExtrasBytes} of the response to a write. */
-    void writeExtras(Response.Written written, boolean hasZeroToken, ByteBuf output) {
+    static long selectToken(Response.Written written, boolean hasZeroToken) {
+        return hasZeroToken || written.imported() ? 0 : written.version().timestamp();
+    }
+
+    /** Writes the {@link #getWriteExtrasBytes} of the response to a write. The timestamps are those of its vector. */
+    void writeExtras(long token, long eastTimestamp, long westTimestamp, ByteBuf output) {
         if (includeToken) {
-            output.writeLong(0)
-                    .writeLong(
-                            hasZeroToken || written.imported()
-                                    ? 0
-                                    : written.version().timestamp());
+            output.writeLong(0).writeLong(token);
         }
         if (includeVector) {
-            output.writeLong(written.vector().east()).writeLong(written.vector().west());
+            output.writeLong(eastTimestamp).writeLong(westTimestamp);
         }
     }
 }

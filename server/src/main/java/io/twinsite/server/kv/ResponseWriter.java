@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 
-/** Collects one connection's outgoing frames from any thread, and flushes the socket once per event loop turn. */
+/** Collects one connection's outgoing frames from any thread, and writes them when its {@link ResponseFlusher} calls. */
 final class ResponseWriter {
     private static final int QUEUE_CHUNK_LENGTH = 128;
     private static final int BATCH_BYTES = 128 << 10;
@@ -29,14 +29,15 @@ final class ResponseWriter {
     private final Channel channel;
     private final Predicate<Channel> isTransmitting;
     private final BufferBudget.Account account;
+    private final ResponseFlusher flusher;
 
     // Bounded by the account: every queued frame is charged to it until the socket has taken its bytes.
     private final Queue<OutgoingFrame> queue = new MpscUnboundedAtomicArrayQueue<>(QUEUE_CHUNK_LENGTH);
 
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final AtomicLong unflushedUncheckedBytes = new AtomicLong();
-    private final Runnable flushTask = this::flushFrames;
     private final List<OutgoingFrame> batch = new ArrayList<>();
+    private long lastFlushNanos = Long.MIN_VALUE / 2;
     private long startedBatchCount;
     private long completedBatchCount;
     private boolean isWritingSlices;
@@ -44,11 +45,13 @@ final class ResponseWriter {
     private boolean isAwaitingAcknowledgement;
     private volatile boolean hasUnsentBytes;
 
-    ResponseWriter(Channel channel, BufferBudget.Account account) {
-        this(channel, account, Sockets::isTransmitting);
+    ResponseWriter(Channel channel, BufferBudget.Account account, ResponseFlusher flusher) {
+        this(channel, account, flusher, Sockets::isTransmitting);
     }
 
-    ResponseWriter(Channel channel, BufferBudget.Account account, Predicate<Channel> isTransmitting) {
+    ResponseWriter(
+            Channel channel, BufferBudget.Account account, ResponseFlusher flusher, Predicate<Channel> isTransmitting) {
+        this.flusher = flusher;
         this.isTransmitting = isTransmitting;
         this.channel = channel;
         this.account = account;
@@ -99,12 +102,26 @@ final class ResponseWriter {
     private void enqueueFrame(OutgoingFrame frame) {
         queue.add(frame);
         if (!flushScheduled.get() && !flushScheduled.getAndSet(true)) {
-            channel.eventLoop().execute(flushTask);
+            flusher.scheduleFlush(this);
         }
     }
 
-    private void flushFrames() {
+    long getLastFlushNanos() {
+        return lastFlushNanos;
+    }
+
+    /** Never throws, because the caller has other connections to flush. */
+    void flushFrames(long nowNanos) {
+        lastFlushNanos = nowNanos;
         flushScheduled.set(false);
+        try {
+            writeQueuedFrames();
+        } catch (RuntimeException | OutOfMemoryError failure) {
+            channel.pipeline().fireExceptionCaught(failure);
+        }
+    }
+
+    private void writeQueuedFrames() {
         unflushedUncheckedBytes.set(0);
         int batchBytes = 0;
         while (!isWritingSlices && queue.peek() != null) {
@@ -132,9 +149,13 @@ final class ResponseWriter {
     private void writeBatch(int sizeBytes) {
         ByteBuf buffer = channel.alloc().ioBuffer(sizeBytes);
         int unusedBytes = 0;
-        for (OutgoingFrame frame : batch) {
+        for (int index = 0; index < batch.size(); index++) {
+            OutgoingFrame frame = batch.get(index);
             frame.writeTo(buffer);
-            unusedBytes += frame instanceof KvCall call ? call.getPendingBytes() - call.getSizeBytes() : 0;
+            if (frame instanceof KvCall call) {
+                unusedBytes += call.getPendingBytes() - call.getSizeBytes();
+                call.recycleCall();
+            }
         }
         account.releaseBytes(unusedBytes);
         batch.clear();
@@ -156,7 +177,7 @@ final class ResponseWriter {
             } else {
                 isWritingSlices = false;
                 completeBatch(frame.getSizeBytes());
-                runInNextTurn(flushTask);
+                runInNextTurn(this::writeQueuedFrames);
             }
         });
     }

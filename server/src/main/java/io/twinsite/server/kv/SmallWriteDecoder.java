@@ -69,8 +69,6 @@ final class SmallWriteDecoder {
         if (key == null) {
             return false;
         }
-        var call = new KvCall(
-                dispatcher, isImport ? Stage.EDIT_REQUEST : Stage.WRITE_REQUEST, opcode, header.opaque(), frameBytes);
         var condition = RequestDecoder.selectCondition(header.cas(), conditionWithoutCas);
         RequestBatch batch = dispatcher.getOpenBatch(header.partitionOrStatus());
         int valueBytes = (int) header.valueLength();
@@ -82,6 +80,8 @@ final class SmallWriteDecoder {
             values.truncateTo(valueOffset);
             return false;
         }
+        KvCall call = dispatcher.startCall(
+                isImport ? Stage.EDIT_REQUEST : Stage.WRITE_REQUEST, opcode, header.opaque(), frameBytes);
         SmallWrite write = batch.addSmallWrite(key, call);
         if (isImport) {
             call.setHasZeroToken(true);

@@ -8,6 +8,7 @@ import io.twinsite.protocol.http.VectorJson;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.protocol.kv.KvStatus;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class VirtualAttributes {
     static final String VERDICT_PREFIX = "$verdict.";
 
     private static final String VERSION = "_vv";
+    private static final List<String> VERSION_PATH = List.of(VERSION, "version");
     static final String DOCUMENT = "$document";
     private static final String BODY_SIZE = DOCUMENT + ".value_bytes";
     private static final Set<String> SUPPORTED_PATHS = Set.of(
@@ -50,6 +52,14 @@ final class VirtualAttributes {
         } catch (NumberFormatException _) {
             throw new MalformedDataException("path must end with a write's decimal timestamp: path=" + path);
         }
+    }
+
+    /** Returns null unless {@code names} is the path of the version alone, which an importer reads after each conflict. */
+    static byte @Nullable [] findVersionJson(List<String> names, Response.Found found) {
+        return names.equals(VERSION_PATH)
+                ? ApiJson.toBytes(
+                        VersionJson.fromVersion(found.document().metadata().version()))
+                : null;
     }
 
     /** Returns null if {@code name} is not that of a virtual attribute. */

@@ -5,6 +5,7 @@ import io.netty.channel.SingleThreadEventLoop;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.PeerChannel;
 import io.twinsite.server.peer.PeerConnection;
@@ -72,6 +73,16 @@ public final class ShardRunner implements PeerListener {
 
     public PeerChannel getPeerChannel() {
         return peerChannel;
+    }
+
+    /** Returns the root of the shard's budgets, which belong to the event loop. */
+    public MemoryBudget getMemory() {
+        return shard.getStoreContext().getResourceLimits().getMemory();
+    }
+
+    /** Returns the least time between two packets to one client. Call it on the event loop. */
+    public long getFlushIntervalNanos() {
+        return shard.getScheduler().getRounds().getRoundIntervalNanos() * 3 / 8;
     }
 
     /** Sets the receiver of forwarded requests and responses. Call it on the event loop, before any peer connects. */

@@ -9,17 +9,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A request's callback that carries the times of its stages, so that timing allocates no object of its own. */
 public abstract class TimedCallback implements RequestCallback {
-    private final long creationNanos;
-    private final @Nullable Stage requestStage;
+    private long creationNanos;
+    private @Nullable Stage requestStage;
     private @Nullable ShardLatencies latencies;
     private long arrivalNanos;
     private long loadEndNanos;
     private boolean isStarted;
 
-    /** {@code creationNanos} is the {@link System#nanoTime} at which the request was read. */
-    protected TimedCallback(@Nullable Stage requestStage, long creationNanos) {
-        this.requestStage = requestStage;
-        this.creationNanos = creationNanos;
+    /** Starts the next request, which was read at the {@link System#nanoTime} {@code readNanos}. */
+    protected final void startTiming(@Nullable Stage stage, long readNanos) {
+        requestStage = stage;
+        creationNanos = readNanos;
+        isStarted = false;
     }
 
     /** Returns the stage that times all of {@code request}, or null if it is not timed. */

@@ -8,18 +8,24 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.protocol.kv.ClusterMap;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.shard.admission.RequestBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Records requests, which the test then answers in any order. */
 final class FakeBackend implements KvBackend {
     final List<Request> requests = new ArrayList<>();
     final List<Runnable> lookupTasks = new ArrayList<>();
     final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    long flushIntervalNanos;
+
+    /** The budget of the latest event loop. */
+    MemoryBudget memory = MemoryBudget.createRoot("shard", 0);
 
     private final List<Consumer<Response>> callbacks = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
@@ -57,6 +63,17 @@ final class FakeBackend implements KvBackend {
     @Override
     public EventExecutor getShardExecutor(int shardIndex) {
         return ImmediateEventExecutor.INSTANCE;
+    }
+
+    @Override
+    public MemoryBudget getShardMemory(EventExecutor shardExecutor) {
+        memory = MemoryBudget.createRoot("shard", 512 << 20);
+        return memory;
+    }
+
+    @Override
+    public LongSupplier getFlushInterval(EventExecutor shardExecutor) {
+        return () -> flushIntervalNanos;
     }
 
     @Override

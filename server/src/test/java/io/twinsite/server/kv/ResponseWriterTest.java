@@ -25,7 +25,9 @@ class ResponseWriterTest {
 
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final BufferBudget budget = new BufferBudget(8 << 20, 0, 8 << 20);
-    private final ResponseWriter writer = new ResponseWriter(channel, budget.openAccount());
+    private long flushIntervalNanos;
+    private final ResponseFlusher flusher = new ResponseFlusher(channel.eventLoop(), () -> flushIntervalNanos);
+    private final ResponseWriter writer = new ResponseWriter(channel, budget.openAccount(), flusher);
 
     @Test
     void reportsResponseUntilSocketHasTakenIt() {
@@ -46,7 +48,7 @@ class ResponseWriterTest {
     @Test
     void reportsLargeResponseUntilClientHasAcknowledgedIt() {
         var isTransmitting = new AtomicBoolean(true);
-        var slowWriter = new ResponseWriter(channel, budget.openAccount(), _ -> isTransmitting.get());
+        var slowWriter = new ResponseWriter(channel, budget.openAccount(), flusher, _ -> isTransmitting.get());
         channel.freezeTime();
         slowWriter.sendFrame(createFrame(10));
         runPollInterval();
@@ -62,6 +64,32 @@ class ResponseWriterTest {
         isTransmitting.set(false);
         runPollInterval();
         assertThat(slowWriter.hasUnsentBytes()).isFalse();
+    }
+
+    @Test
+    void joinsResponsesThatFollowFlushWithinInterval() {
+        flushIntervalNanos = TimeUnit.MILLISECONDS.toNanos(100);
+        channel.freezeTime();
+        writer.sendFrame(createFrame(1));
+        channel.runPendingTasks();
+        assertThat(channel.outboundMessages()).as("the first response").hasSize(1);
+
+        for (int index = 0; index < 3; index++) {
+            writer.sendFrame(createFrame(1));
+            channel.runPendingTasks();
+        }
+        assertThat(channel.outboundMessages()).as("within the interval").hasSize(1);
+
+        runPollInterval();
+        assertThat(channel.outboundMessages())
+                .map(buffer ->
+                        ((ByteBuf) buffer).readableBytes() / createFrame(1).getSizeBytes())
+                .containsExactly(1, 3);
+
+        runPollInterval();
+        writer.sendFrame(createFrame(1));
+        channel.runPendingTasks();
+        assertThat(channel.outboundMessages()).as("after an idle interval").hasSize(3);
     }
 
     private void runPollInterval() {

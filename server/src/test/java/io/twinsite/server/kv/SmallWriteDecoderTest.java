@@ -19,6 +19,7 @@ import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvMagic;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.PathSpec;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.buffer.BufferBudget;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -96,6 +97,30 @@ class SmallWriteDecoderTest {
                         .toList());
         assertThat(connection.client.receiveFrames()).hasSize(300);
         assertThat(budget.getUsedPoolBytes()).isZero();
+    }
+
+    @Test
+    void answersEachWriteWithItsOwnResultWhileReusingCalls() {
+        var connection = new Connection(Role.APPLICATION);
+        MemoryBudget idleCalls = connection.backend.memory.listDescendants().getLast();
+        KvFrame waitingWrite = connection.client.createUpsert(1);
+        connection.client.sendFrame(waitingWrite);
+
+        for (int index = 1; index <= 10; index++) {
+            KvFrame write = connection.client.createUpsert(1);
+            connection.client.sendFrame(write);
+            connection.backend.answerRequest(
+                    index, new Response.Written(new Version(5, Site.EAST), index, new VersionVector(5, 4)));
+            assertThat(connection.client.receiveFrame())
+                    .extracting(KvFrame::opaque, KvFrame::cas)
+                    .containsExactly(write.opaque(), (long) index);
+        }
+        connection.backend.answerRequest(0, WRITTEN);
+
+        assertThat(connection.client.receiveFrame().opaque()).isEqualTo(waitingWrite.opaque());
+        assertThat(idleCalls.getUsedBytes()).isEqualTo(2 * KvCall.PENDING_BYTES);
+        connection.client.channel.close().syncUninterruptibly();
+        assertThat(idleCalls.getUsedBytes()).isZero();
     }
 
     private static int getBodyBytes(Request request) {

@@ -1,0 +1,27 @@
+package io.twinsite.server.kv;
+
+import io.netty.channel.EventLoop;
+import io.twinsite.scheduler.MemoryBudget;
+
+/**
+ * What the connections of one event loop share.
+ *
+ * @param idleCalls the memory for the calls that the connections keep for reuse
+ */
+record KvLoop(
+        RequestBatcher batcher,
+        ResponseFlusher flusher,
+        ClusterMapBroadcaster broadcaster,
+        SharedReadBuffer readBuffer,
+        MemoryBudget idleCalls) {
+    /** Must be called on {@code eventLoop}. */
+    static KvLoop createLoop(KvBackend backend, EventLoop eventLoop) {
+        MemoryBudget memory = backend.getShardMemory(eventLoop).createChild("kv_port", 128);
+        return new KvLoop(
+                new RequestBatcher(backend, eventLoop, memory.createChild("idle_batches", 2)),
+                new ResponseFlusher(eventLoop, backend.getFlushInterval(eventLoop)),
+                new ClusterMapBroadcaster(eventLoop),
+                new SharedReadBuffer(),
+                memory.createChild("idle_calls", 2));
+    }
+}
