@@ -33,9 +33,10 @@ Order among waiting users is not a budget's job: that belongs to `ShardScheduler
 | `shard/uncommitted/lock_drains` | 1/4 | 16 MiB |
 | `shard/entry_fragments` | 1/32 | 16 MiB |
 | `shard/idle_entry_buffers` | 1/128 | 4 MiB |
-| `shard/idle_entry_buffers` | 1/128 | 4 MiB |
+| `shard/forwarded_requests` | 1/64 | 8 MiB |
+| `shard/kv_port`, half each for `idle_batches` and `idle_calls` | 1/128 | 4 MiB |
 
-All but the last equal the earlier constants. Not done yet:
+The first five equal the earlier constants. Not done yet:
 
 - The root is a constant, the heap that an automatic shard count allows per shard. It can follow the heap once the stream's, the
   engine's and the ports' budgets are in the tree. Their constants add up to 338 MiB per shard and a quarter of the heap, so with

@@ -117,6 +117,21 @@ class HttpAdmissionTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"wrong-password, " + PASSWORD, PASSWORD + ", second-password"})
+    void authenticatesEveryRequestOfConnection(String sentPassword, String currentPassword) throws IOException {
+        try (var socket = openSocket()) {
+            var response = sendRequest(socket, "POST /purge", PASSWORD, "");
+            assertThat(response.readLine()).contains("200");
+
+            authenticator.replaceUsers(
+                    CREDENTIALS.withPassword("admin", currentPassword).users());
+            sendRequest(socket, "POST /purge", sentPassword, "Connection: close\r\n");
+
+            assertThat(response.lines()).anyMatch(line -> line.contains("HTTP/1.1 401"));
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"wrong-password, none, 401", PASSWORD + ", cross-site, 403"})
     void auditsEveryDenial(String password, String fetchSite, String expectedStatus) throws IOException {
         assertThat(captureAuditLog("POST /purge", password, fetchSite, expectedStatus))

@@ -155,7 +155,7 @@ class KvFuzzTest {
                         openSession(),
                         backend,
                         new ClusterMapCache(backend),
-                        new RequestBatcher(backend, channel.eventLoop()),
+                        KvLoop.createLoop(backend, channel.eventLoop()),
                         budget,
                         CONNECTION_LIMITER.admitConnection(channel)));
 

@@ -17,6 +17,7 @@ import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.shard.admission.RequestBatch;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.memory.MemoryEngine;
@@ -27,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** A real partition in memory, whose log commits each entry one turn after it is proposed. */
 final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
@@ -95,6 +97,16 @@ final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
     @Override
     public EventExecutor getShardExecutor(int shardIndex) {
         return ImmediateEventExecutor.INSTANCE;
+    }
+
+    @Override
+    public MemoryBudget getShardMemory(EventExecutor shardExecutor) {
+        return MemoryBudget.createRoot("shard", 512 << 20);
+    }
+
+    @Override
+    public LongSupplier getFlushInterval(EventExecutor shardExecutor) {
+        return () -> 0;
     }
 
     @Override
