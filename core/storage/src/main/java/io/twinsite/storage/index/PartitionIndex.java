@@ -130,9 +130,9 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
                 : null;
     }
 
-    /** Like {@link #findCachedMetadata}, for a document of any size. */
+    /** Like {@link #findCachedMetadata}, for a document of any size, even if its records may be damaged. */
     public synchronized @Nullable DocumentMetadata findVersionState(long position, long fingerprint) {
-        return tryReadEntry(position, fingerprint) ? decodeVersionState() : null;
+        return tryReadEntry(position, fingerprint) ? current.versionState.toMetadata() : null;
     }
 
     public synchronized void readSummary(long position, long fingerprint, EntrySummary summary) {
