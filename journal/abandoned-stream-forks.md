@@ -19,7 +19,7 @@ one site to a copy that lacks only unshipped writes. The last needs no second di
 | A random ID per pair of sites | Not built. It misses every fork that starts after the first handshake |
 | Generations from the wall clock | Not built. It orders the forks, but cannot tell an ancestor from an older fork, and a wrong clock defeats it |
 | The target starts a recovery at every offer of an unknown branch | Not built. One missing row, as on upgraded disks, would merge a healthy partition |
-| Both sides store each leadership's predecessor (`BranchTree`) | Chosen. The offer already names it, so no wire format changes |
+| Both sides store each leadership's predecessor (`BranchTree`) | Chosen. The offer already names it |
 
 The source looks the target's branch up in its tree. The target uses its tree only once the source has replaced its stream: it lowers its
 checkpoint to the point where the forks part, and the existing test for a gap then starts its own recovery. Where rows are missing,
@@ -47,9 +47,34 @@ other site, before the copy was taken. With that corrected, 30,000 seeds pass.
 
 `reproductions/restore_of_abandoned_fork.py` shows the bug on real processes of release 0.3.0, and passes with the fix.
 
-**Limit.** Leaderships from before the upgrade have no rows, so a fork that began before it can still be taken for an ancestor
-(`convergesAfterRestoreOfForkThatPrecedesUpgrade`).
+## A stricter check found three more losses
 
-**Open.** A restored target whose checkpoint is below the source's trimmed sequence resets its position in `InboundStream.acceptOffer`
-before it answers. The source never sees the abandoned branch, counts as intact, and drops that fork's documents as purged, without a record
-(`recordsDocumentOfAbandonedForkThatOnlyItsTargetHolds`). The source would have to judge the earlier position. No fix was tried.
+`DocumentAudit` requires each document that either site holds after a restore to survive, or to be recorded, itself or through a
+causal successor. It failed 12 of 2,000 seeds with a new key for each write, and 188 of 2,000 with two keys.
+
+| Loss | Cause | Fix |
+|---|---|---|
+| The target's documents from an abandoned fork count as purged | The target skipped a gap before it answered, so the source never saw its branch | The target keeps the position that it left, and sends it as `ReceivedHistory` in each answer until a mutation arrives |
+| A version of one fork is replaced by a later one of the other | The merge took a higher timestamp or vector entry as proof of a causal overwrite | If neither side can show that one history is a prefix of the other, `MAY_HAVE_FORKED` disables those proofs |
+| The same, although each stream alone is linear | One scan raised the survivor's vector before the other scan read it | The side that raises the vector records the loser |
+| Forks from before the upgrade stay different | They have no rows | Branch IDs since 0.4.0 start at 2^62, and an upgraded partition's target stores each one. Every older copy is then behind |
+
+The branch ID also tells the target that the source can read the longer answer, so the link needs no cluster version for it.
+
+| Option for the skipped position | Why not |
+|---|---|
+| Answer with the old position, and skip at the next offer | The target cannot know that the source has judged the first answer |
+| Carry it in the merge request | The source's backlog would replace versions before the source has judged it |
+
+| Option for a copy without ancestry | Result |
+|---|---|
+| Both sides count as having gone backward | Not built. The intact site would refuse reads after each restore of a 0.3.0 copy |
+| Record every replaced version | Not built. That is one record for each document changed since the copy |
+| The intact side replays the whole backlog and records what it takes for purged | Chosen. Without the replay 7 of 15,000 seeds failed. A second restore of the same copy also needed `UNPROVEN_PURGE_TIMESTAMP` |
+
+20,000 seeds of each of the three schedules pass. Two corrections of the check were needed: a version that has lost once needs no second
+record after a restore has erased the first, and a recorded successor counts even if its site has since forgotten writing it.
+
+**Limits.** If both sites return to 0.3.0 copies from different forks, their state is that of a healthy upgrade
+(`convergesAfterRestoreOfBothSitesToDifferentForksThatPrecedeUpgrade`). A version in a 0.3.0 copy of an abandoned fork gets no record if a later write
+to its key replaces it. The schedules restore only idle sites, so they do not cover a write that crosses the link before both handshakes have ended.

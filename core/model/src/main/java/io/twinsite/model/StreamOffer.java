@@ -26,6 +26,12 @@ public record StreamOffer(
     /** Asks for {@link StreamPosition#reverseSequence}. */
     public static final long REVERSE_SEQUENCE_REQUEST = 1;
 
+    /**
+     * Branch IDs since release 0.4.0 exceed this value, which earlier ones do not reach in 34 years of renewals. So a
+     * branch's ID tells whether its predecessor was stored, and a copy from before the upgrade is behind any later branch.
+     */
+    public static final long TRACKED_BRANCH_BASE = 1L << 62;
+
     /** The branch that the source logged last, and the last sequence of that branch in the source's history. */
     public record Predecessor(long branchId, long lastSequence) {}
 
@@ -36,6 +42,10 @@ public record StreamOffer(
     /** Returns the high half of a stream or branch ID, which rises with each replacement. */
     public static long getGeneration(long id) {
         return id >>> Integer.SIZE;
+    }
+
+    public static boolean isTrackedBranch(long branchId) {
+        return branchId > TRACKED_BRANCH_BASE;
     }
 
     public static StreamOffer readFrom(ByteReader reader, boolean hasPredecessor) {

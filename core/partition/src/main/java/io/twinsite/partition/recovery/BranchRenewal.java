@@ -31,7 +31,7 @@ public final class BranchRenewal {
     public void recordImport() {
         if (!hasImportOnBranch) {
             hasImportOnBranch = true;
-            state.setValue(HeaderField.HAS_IMPORTS, true);
+            state.setValue(HeaderField.IS_BRANCH_REPORTED, true);
             renewIfDue();
         }
     }
@@ -39,7 +39,7 @@ public final class BranchRenewal {
     /** Returns the committed branch if the target must store it even without a mutation, and otherwise none. */
     public long getReportedBranchId() {
         var header = state.getCommitted().getHeader();
-        return header.getValue(HeaderField.HAS_IMPORTS)
+        return header.getValue(HeaderField.IS_BRANCH_REPORTED)
                 ? header.getValue(HeaderField.BRANCH_ID)
                 : StreamPosition.NO_BRANCH;
     }

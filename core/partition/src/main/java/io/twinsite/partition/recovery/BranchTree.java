@@ -63,9 +63,21 @@ final class BranchTree {
      * recovery, the other branch counts as its ancestor.
      */
     long findSharedSequence(long ownBranchId, long otherBranchId, long maxSequence) {
-        if ((int) ownBranchId == (int) otherBranchId || findRow(ownBranchId) == null) {
-            return maxSequence;
-        }
+        return findRow(ownBranchId) == null
+                ? maxSequence
+                : walkToCommonBranch(ownBranchId, otherBranchId, maxSequence, /* assumesAncestor= */ true);
+    }
+
+    /**
+     * Returns whether the history of {@code ownBranchId} holds that of {@code otherBranchId} up to {@code sequence}.
+     *
+     * @param assumesAncestor whether a branch that precedes the rows of {@code ownBranchId} counts as its ancestor
+     */
+    boolean isDescendant(long ownBranchId, long otherBranchId, long sequence, boolean assumesAncestor) {
+        return walkToCommonBranch(ownBranchId, otherBranchId, sequence, assumesAncestor) == sequence;
+    }
+
+    private long walkToCommonBranch(long ownBranchId, long otherBranchId, long maxSequence, boolean assumesAncestor) {
         long ownId = ownBranchId;
         long otherId = otherBranchId;
         long sequence = maxSequence;
@@ -78,7 +90,7 @@ final class BranchTree {
                 otherId = other.predecessorId();
                 sequence = Math.min(sequence, other.predecessorSequence());
             } else if (own == null) {
-                return ownGeneration > otherGeneration ? sequence : UNRELATED;
+                return assumesAncestor && ownGeneration > otherGeneration ? sequence : UNRELATED;
             } else if (otherGeneration > ownGeneration) {
                 return UNRELATED;
             } else {

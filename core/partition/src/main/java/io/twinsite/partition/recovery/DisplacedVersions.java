@@ -65,10 +65,7 @@ public final class DisplacedVersions {
     public void sendIfUnseen(Mutation survivor, DocumentMetadata current) {
         Key key = survivor.key();
         Version version = current.version();
-        boolean isSeen = version.equals(Version.NONE)
-                || (version.site() != survivor.version().site()
-                        && survivor.vector().coversVersion(version))
-                || isKnownToPeer(key, version);
+        boolean isSeen = version.equals(Version.NONE) || hasSeen(survivor, version) || isKnownToPeer(key, version);
         if (!isSeen) {
             sendVersion(key, version, current.vector(), current.deleted(), state.findContent(key));
         }
@@ -110,6 +107,19 @@ public final class DisplacedVersions {
         state.appendMutation(kind, key, version, vector, content == null ? Content.EMPTY : content);
         state.chargeCopiedContent(content == null ? 0 : content.getSizeBytes());
         putRow(key, version);
+    }
+
+    // After a fork, a higher vector entry may come from the other history, and this side's scan may have raised the
+    // vector
+    // of a scan entry. Only the version's own site knows of a fork, so it judges the rest.
+    private boolean hasSeen(Mutation survivor, Version version) {
+        if (version.site() == survivor.version().site()) {
+            return false;
+        }
+        if (version.site() == state.getContext().getSite() && !merge.mayHaveForked()) {
+            return survivor.vector().coversVersion(version);
+        }
+        return survivor.kind().isWrite() && survivor.vector().getEntry(version.site()) == version.timestamp();
     }
 
     // A row of an earlier stream does not count: the peer has gone backward again since.

@@ -43,9 +43,12 @@ public final class DocumentMerger {
         raiseVerdictFloor(entry);
         raiseReturnedTimestamp(entry, current);
         if (wasPurged(entry, current)) {
-            if (!merge.hasRecoveryState(RecoveryState.ASSISTING)
-                    && state.getValue(HeaderField.HISTORY_LOSS_MILLIS) != 0) {
-                // The entry predates a recovery of this side, which may have lost it instead of deleting it.
+            if (merge.mayHaveForked()) {
+                // After this merge the fork counts as an ancestor, and the same copy may be restored again.
+                state.raiseValue(
+                        HeaderField.UNPROVEN_PURGE_TIMESTAMP, entry.version().timestamp());
+            }
+            if (mayHaveLost(entry)) {
                 displacedVersions.sendBack(entry);
             }
             state.appendMutation(Mutation.Kind.PURGE, entry.key(), entry.version(), entry.vector(), Content.EMPTY);
@@ -74,6 +77,18 @@ public final class DocumentMerger {
     /** Returns whether {@code entry} has a higher version than the document or its purged tombstone. */
     public boolean isNewer(Mutation entry, DocumentMetadata current) {
         return entry.version().isNewerThan(current.version()) && !wasPurged(entry, current);
+    }
+
+    /**
+     * Returns whether the scan's {@code entry} loses to a document that has not seen it. Merging it raises that document's
+     * vector, so the other site could no longer tell.
+     */
+    public boolean isUnseenLoser(Mutation entry, DocumentMetadata current) {
+        return merge.isIncomplete()
+                && merge.isPeerStreamReplaced()
+                && merge.getReceiveStep() != MergeStep.WAITING
+                && current.version().isNewerThan(entry.version())
+                && !current.vector().coversVersion(entry.version());
     }
 
     /** Applies an entry during a rebuild. The sender has resolved every local write, so the entry is its whole state. */
@@ -153,12 +168,16 @@ public final class DocumentMerger {
                 && entry.version().timestamp() <= state.getValue(floor);
     }
 
+    /** Returns whether this side may lack {@code entry} because of a recovery or a fork, and not because of a delete. */
+    private boolean mayHaveLost(Mutation entry) {
+        return (!merge.hasRecoveryState(RecoveryState.ASSISTING)
+                        && state.getValue(HeaderField.HISTORY_LOSS_MILLIS) != 0)
+                || entry.version().timestamp() <= state.getValue(HeaderField.UNPROVEN_PURGE_TIMESTAMP);
+    }
+
     // A write that this site has forgotten followed its earlier ones that the restored history retains.
     private boolean isOwnSuccessor(Mutation entry, DocumentMetadata current) {
-        var site = state.getContext().getSite();
-        return entry.version().site() == site
-                && current.version().site() == site
-                && current.version().timestamp() <= state.getValue(HeaderField.RETAINED_TIMESTAMP);
+        return entry.version().site() == state.getContext().getSite() && merge.isRetainedVersion(current.version());
     }
 
     // A site that forgot a write can give its version to another. The other site keeps the first, and logs the second.

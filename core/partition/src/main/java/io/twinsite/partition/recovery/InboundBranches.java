@@ -4,11 +4,13 @@ import static io.twinsite.model.StreamOffer.getGeneration;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.ReceivedHistory;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the sequence after which each leadership of the other site continued its stream, by stream ID and generation.
@@ -19,6 +21,9 @@ import io.twinsite.partition.state.Table;
 public final class InboundBranches {
     /** Follows the prefixes of the salvage's rows. No key has the 8 bytes of a stream ID. */
     private static final byte ROW_PREFIX = 4;
+
+    /** The row of the position that {@link #leaveBranch} replaced. It follows the rows of {@link BranchTree}. */
+    private static final byte[] LAST_POSITION_KEY = {7};
 
     private final LeaderState state;
     private final BranchTree tree;
@@ -57,7 +62,65 @@ public final class InboundBranches {
                 state.getValue(HeaderField.INBOUND_BRANCH_ID),
                 offer.getLoggedBranchId(),
                 isSharedStream ? findPredecessorEnd(offer) : offer.trimmedSequence());
-        return sharedSequence == BranchTree.UNRELATED ? 0 : sharedSequence;
+        if (sharedSequence == BranchTree.UNRELATED) {
+            return 0;
+        }
+        // A needless replay can only add a conflict record, whereas a wrong checkpoint hides a write.
+        long checkpoint = Math.min(sharedSequence, state.getValue(HeaderField.CHECKPOINT));
+        return isAncestryUnknown(offer, checkpoint)
+                ? Math.min(sharedSequence, offer.trimmedSequence())
+                : sharedSequence;
+    }
+
+    /** Returns whether the source tracks its branches, and yet no rows show that this side received its mutations up to {@code sequence}. */
+    public boolean isAncestryUnknown(StreamOffer offer, long sequence) {
+        if (!StreamOffer.isTrackedBranch(offer.branchId()) || sequence == 0) {
+            return false;
+        }
+        StreamPosition position = findLastPosition();
+        return position == null
+                || !tree.isDescendant(
+                        position.branchId(), offer.getLoggedBranchId(), sequence, /* assumesAncestor= */ false);
+    }
+
+    /** Call it before the stream ID or the checkpoint changes without a mutation. */
+    public void leaveBranch() {
+        if (state.getValue(HeaderField.INBOUND_BRANCH_ID) != StreamPosition.NO_BRANCH) {
+            var value = new ByteWriter();
+            getPosition().writeTo(value);
+            state.putRecord(Table.REPLACED_STREAMS, LAST_POSITION_KEY, value.toByteArray());
+            state.setValue(HeaderField.INBOUND_BRANCH_ID, StreamPosition.NO_BRANCH);
+        }
+    }
+
+    /** Returns what this side has received, or null if that is nothing or the source of {@code offer} cannot read it. */
+    public @Nullable ReceivedHistory describeHistory(StreamOffer offer) {
+        StreamPosition position = StreamOffer.isTrackedBranch(offer.branchId()) ? findLastPosition() : null;
+        if (position == null) {
+            return null;
+        }
+        var predecessor = offer.predecessor();
+        // Otherwise each restore of a copy from before the upgrade would record every version replaced since.
+        boolean assumesAncestor = StreamIdentity.isUntrackedBranch(offer.getLoggedBranchId());
+        boolean containsSource = predecessor != null
+                && tree.isDescendant(
+                        position.branchId(), predecessor.branchId(), predecessor.lastSequence(), assumesAncestor);
+        return new ReceivedHistory(position.streamId(), position.branchId(), position.checkpoint(), containsSource);
+    }
+
+    private @Nullable StreamPosition findLastPosition() {
+        if (state.getValue(HeaderField.INBOUND_BRANCH_ID) != StreamPosition.NO_BRANCH) {
+            return getPosition();
+        }
+        byte[] value = state.getRecord(Table.REPLACED_STREAMS, LAST_POSITION_KEY);
+        return value == null ? null : StreamPosition.readFrom(new ByteReader(value), /* hasReverseSequence= */ false);
+    }
+
+    private StreamPosition getPosition() {
+        return new StreamPosition(
+                state.getValue(HeaderField.INBOUND_STREAM_ID),
+                state.getValue(HeaderField.INBOUND_BRANCH_ID),
+                state.getValue(HeaderField.CHECKPOINT));
     }
 
     // The tree cannot follow the branches of release 0.3.0, whose renewals change the low half of their IDs.

@@ -356,6 +356,7 @@ public final class MergeCoordinator {
             }
             merge.setRecoveryState(RecoveryState.NONE);
             state.setValue(HeaderField.PEER_STREAM_STATE, PeerStreamState.UNCHANGED);
+            state.setValue(HeaderField.MAY_HAVE_FORKED, false);
         }
         return hasMore;
     }

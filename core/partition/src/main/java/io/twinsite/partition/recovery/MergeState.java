@@ -1,5 +1,6 @@
 package io.twinsite.partition.recovery;
 
+import io.twinsite.model.Version;
 import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.HeaderField;
@@ -47,6 +48,18 @@ public final class MergeState {
     boolean isIntactSide() {
         return hasRecoveryState(RecoveryState.ASSISTING)
                 || state.getValue(HeaderField.PEER_STREAM_STATE) == PeerStreamState.ONLY_PEER_REPLACED;
+    }
+
+    /** Returns whether this site's write {@code version} is in the history of all its later writes that either side holds. */
+    public boolean isRetainedVersion(Version version) {
+        return version.site() == state.getContext().getSite()
+                && version.timestamp() <= state.getValue(HeaderField.RETAINED_TIMESTAMP)
+                && !mayHaveForked();
+    }
+
+    /** Returns whether timestamps prove nothing about what a write has seen, because two forks may overlap in time. */
+    boolean mayHaveForked() {
+        return state.getValue(HeaderField.MAY_HAVE_FORKED);
     }
 
     boolean isPeerStreamReplaced() {

@@ -2,6 +2,7 @@ package io.twinsite.partition.recovery;
 
 import static io.twinsite.model.StreamOffer.getGeneration;
 
+import io.twinsite.model.ReceivedHistory;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.partition.api.StreamProgress;
@@ -35,11 +36,20 @@ public final class StreamIdentity {
     private final BranchTree tree;
     private long branchId;
 
+    /**
+     * What the target's position says about this side's history.
+     *
+     * @param hasRegressed whether the target's position, or a forced recovery of the Raft group, shows that this side went
+     *     backward
+     * @param mayHaveForked whether neither side can show that one history of the stream is a prefix of the other
+     */
+    public record Assessment(boolean hasRegressed, boolean mayHaveForked) {}
+
     /** Must be created before the leadership's first write. */
     public StreamIdentity(LeaderState state) {
         this.state = state;
         this.tree = BranchTree.ofOutboundStream(state);
-        this.branchId = Math.max(createIdAfter(state.getValue(HeaderField.BRANCH_ID)), EMPTY_BRANCH_ID + 1);
+        this.branchId = createIdAfter(Math.max(state.getValue(HeaderField.BRANCH_ID), StreamOffer.TRACKED_BRANCH_BASE));
         this.hasStartedConfirmed = !state.getLog().isHistoryUnconfirmed();
         if (!hasStartedConfirmed && state.getValue(HeaderField.IS_HISTORY_CONFIRMED)) {
             // The flag may come from an old disk, so this leadership's first entry clears it.
@@ -61,6 +71,11 @@ public final class StreamIdentity {
 
     static boolean hasStartedEmpty(long streamId) {
         return (streamId & STARTED_EMPTY_FLAG) != 0;
+    }
+
+    /** Returns whether {@code branchId} has sent mutations under a release that stored no predecessors. */
+    static boolean isUntrackedBranch(long branchId) {
+        return branchId > EMPTY_BRANCH_ID && !StreamOffer.isTrackedBranch(branchId);
     }
 
     /**
@@ -102,11 +117,21 @@ public final class StreamIdentity {
                 hasPredecessor ? getPredecessor() : null);
     }
 
-    /** Returns whether {@code position}, or a forced recovery of the Raft group, shows that this side went backward. */
-    public boolean hasRegressed(StreamPosition position) {
-        return isBeyondHistory(position)
-                || (position.streamId() == state.getValue(HeaderField.OUTBOUND_STREAM_ID)
+    /** Compares the target's {@code position} with this side's history. */
+    public Assessment assessPosition(StreamPosition position) {
+        long streamId = state.getValue(HeaderField.OUTBOUND_STREAM_ID);
+        boolean hasRegressed = isBeyondHistory(position)
+                || (position.streamId() == streamId
                         && state.getLog().getRecoveryEpoch() != state.getValue(HeaderField.RECOVERY_EPOCH));
+        ReceivedHistory history = position.history();
+        if (history == null) {
+            return new Assessment(hasRegressed, /* mayHaveForked= */ false);
+        }
+        if (isBeyondBranches(history.branchId(), history.checkpoint())) {
+            return new Assessment(hasRegressed || history.streamId() == streamId, !history.containsSource());
+        }
+        return new Assessment(
+                hasRegressed, isUntrackedBranch(history.branchId()) && history.checkpoint() < position.checkpoint());
     }
 
     /** Returns whether a replica at the other site holds or has trimmed mutations that this side has forgotten. */
@@ -134,18 +159,20 @@ public final class StreamIdentity {
 
     private boolean isBeyondHistory(StreamPosition position) {
         long streamId = state.getValue(HeaderField.OUTBOUND_STREAM_ID);
-        if (position.streamId() != streamId) {
-            return position.streamId() > streamId;
-        }
+        return position.streamId() == streamId
+                ? isBeyondBranches(position.branchId(), position.checkpoint())
+                : position.streamId() > streamId;
+    }
+
+    private boolean isBeyondBranches(long targetBranchId, long checkpoint) {
         long loggedBranchId = state.getValue(HeaderField.BRANCH_ID);
-        if (position.branchId() != loggedBranchId
-                && getGeneration(position.branchId()) >= getGeneration(loggedBranchId)) {
+        if (targetBranchId != loggedBranchId && getGeneration(targetBranchId) >= getGeneration(loggedBranchId)) {
             return true;
         }
-        long sharedSequence = position.branchId() == StreamPosition.NO_BRANCH
+        long sharedSequence = targetBranchId == StreamPosition.NO_BRANCH
                 ? getLoggedBranchEnd()
-                : tree.findSharedSequence(loggedBranchId, position.branchId(), getLoggedBranchEnd());
-        return position.checkpoint() > sharedSequence;
+                : tree.findSharedSequence(loggedBranchId, targetBranchId, getLoggedBranchEnd());
+        return checkpoint > sharedSequence;
     }
 
     /** Returns whether this leadership has found the target's position in the present stream's history. */
@@ -164,6 +191,10 @@ public final class StreamIdentity {
     public void logBranch() {
         state.raiseValue(HeaderField.VERIFIED_STREAM_ID, state.getValue(HeaderField.OUTBOUND_STREAM_ID));
         if (state.getValue(HeaderField.BRANCH_ID) != branchId) {
+            if (isUntrackedBranch(state.getValue(HeaderField.BRANCH_ID))) {
+                // Once the target is on a tracked branch, every copy from before the upgrade is behind it.
+                state.setValue(HeaderField.IS_BRANCH_REPORTED, true);
+            }
             tree.addBranch(branchId, getPredecessor());
             state.setValue(HeaderField.BRANCH_ID, branchId);
             state.setValue(HeaderField.BRANCH_LIMIT, NO_LIMIT);

@@ -6,6 +6,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Metadata;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationView;
+import io.twinsite.model.ReceivedHistory;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
@@ -71,8 +72,15 @@ public final class InboundStream {
      * @param checkpoint the sequence up to which this side holds the offered stream
      * @param hasRegressed whether this side has lost mutations that the source has trimmed
      * @param hasMissedMutations whether the source's verified stream ended here before its trimmed sequence
+     * @param mayHaveForked whether a replacing stream may come from a history that this side, though intact, never saw
+     * @param history the part of the answer that the source compares with its own history
      */
-    private record OfferAssessment(long checkpoint, boolean hasRegressed, boolean hasMissedMutations) {}
+    private record OfferAssessment(
+            long checkpoint,
+            boolean hasRegressed,
+            boolean hasMissedMutations,
+            boolean mayHaveForked,
+            @Nullable ReceivedHistory history) {}
 
     public InboundStream(
             LeaderState state,
@@ -125,7 +133,8 @@ public final class InboundStream {
                 dictionaries.listIds(),
                 offer.requestsReverseSequence()
                         ? state.getValue(HeaderField.LAST_SEQUENCE)
-                        : StreamPosition.NOT_REPORTED);
+                        : StreamPosition.NOT_REPORTED,
+                assessment.history());
         state.addCommitListener(() -> callback.accept(position));
     }
 
@@ -296,14 +305,16 @@ public final class InboundStream {
     // A refusal lasts until the disk has room, so a locked document's copy may wait in its queue instead.
     private boolean mayStore(Mutation scanEntry) {
         var current = damageGuard.findResolvableMetadata(scanEntry.key());
-        return current == null || resolver.isNewerScanEntry(scanEntry, current);
+        return current == null
+                || resolver.isNewerScanEntry(scanEntry, current)
+                || resolver.mayRecord(scanEntry, current);
     }
 
     private boolean mustDefer(Mutation entry) {
         var current = locks.isBlocked(entry.key()) ? null : damageGuard.findResolvableMetadata(entry.key());
         return current == null
                 || !resolver.canDisplaceNow(entry.key())
-                || (entry.kind().isDisplaced() && !resolver.canApplyNow(entry.key(), current, Resolution.LOST));
+                || (resolver.mayRecord(entry, current) && !resolver.canApplyNow(entry.key(), current, Resolution.LOST));
     }
 
     /** Returns null for a document that is damaged or not in memory. */
@@ -353,10 +364,15 @@ public final class InboundStream {
         // The source trims only what this side has acknowledged, so a gap means that this side went backward,
         // unless it acknowledged those mutations under a stream ID that has been replaced since.
         boolean hasGap = offer.streamId() >= knownStreamId && checkpoint < offer.trimmedSequence();
+        boolean hasRegressed = hasGap && !replacedStreams.hasReceivedTrimmedMutations(offer);
         return new OfferAssessment(
                 checkpoint,
-                hasGap && !replacedStreams.hasReceivedTrimmedMutations(offer),
-                hasGap && replacedStreams.hasMissedTrimmedMutations(offer));
+                hasRegressed,
+                hasGap && replacedStreams.hasMissedTrimmedMutations(offer),
+                offer.streamId() > knownStreamId
+                        && !hasRegressed
+                        && inboundBranches.isAncestryUnknown(offer, offer.trimmedSequence()),
+                inboundBranches.describeHistory(offer));
     }
 
     private void acceptOffer(StreamOffer offer, OfferAssessment assessment) {
@@ -370,14 +386,17 @@ public final class InboundStream {
         boolean isReplacement = offer.streamId() > knownStreamId;
         if (isReplacement) {
             replacedStreams.recordFinalCheckpoint();
+            if (assessment.mayHaveForked()) {
+                state.setValue(HeaderField.MAY_HAVE_FORKED, true);
+            }
+            inboundBranches.leaveBranch();
             state.setValue(HeaderField.INBOUND_STREAM_ID, offer.streamId());
-            state.setValue(HeaderField.INBOUND_BRANCH_ID, StreamPosition.NO_BRANCH);
             state.setValue(HeaderField.CHECKPOINT, assessment.checkpoint());
         }
         inboundBranches.recordBranch(offer);
         if (getAcceptedSequence() < offer.trimmedSequence()) {
+            inboundBranches.leaveBranch();
             state.setValue(HeaderField.CHECKPOINT, offer.trimmedSequence());
-            state.setValue(HeaderField.INBOUND_BRANCH_ID, StreamPosition.NO_BRANCH);
             if (assessment.hasRegressed()) {
                 mergeCoordinator.startRecovery(StreamOffer.INITIAL_STREAM_ID);
             }

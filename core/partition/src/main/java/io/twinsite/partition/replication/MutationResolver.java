@@ -73,6 +73,9 @@ public final class MutationResolver {
         } else if (mutation.kind() == Mutation.Kind.PURGE) {
             applyPurgeMarker(mutation, current);
         } else {
+            if (merger.isUnseenLoser(mutation, current)) {
+                recordLoser(mutation, current, Reason.RECOVERY);
+            }
             merger.mergeDocument(mutation, current);
         }
     }
@@ -90,6 +93,11 @@ public final class MutationResolver {
     /** Returns false if replacing the document may copy it into the outbound stream, and there is no memory for that. */
     boolean canDisplaceNow(Key key) {
         return !displacedVersions.isActive() || conflicts.getWinners().hasCapacityFor(key);
+    }
+
+    /** Returns whether {@code entry}, which is no write, may get a conflict record. */
+    boolean mayRecord(Mutation entry, DocumentMetadata current) {
+        return entry.kind().isDisplaced() || merger.isUnseenLoser(entry, current);
     }
 
     /** See {@link DocumentMerger#isNewer}. */
@@ -227,9 +235,7 @@ public final class MutationResolver {
     private void recordDisplacedVersion(Mutation entry, DocumentMetadata current) {
         var version = entry.version();
         boolean hasSuccessor = current.version().isNewerThan(version);
-        boolean wasSeen = hasSuccessor
-                && version.site() == state.getContext().getSite()
-                && version.timestamp() <= state.getValue(HeaderField.RETAINED_TIMESTAMP);
+        boolean wasSeen = hasSuccessor && merge.isRetainedVersion(version);
         if (!wasSeen) {
             recordLoser(entry, hasSuccessor ? current : DocumentMetadata.ABSENT, Reason.RECOVERY);
         }
@@ -248,7 +254,7 @@ public final class MutationResolver {
         }
         BodyState bodyState = switch (write.kind()) {
             case ELIDED -> BodyState.PENDING;
-            case DISCARDED, DISPLACED_LOST -> BodyState.DISCARDED;
+            case DISCARDED, DISPLACED_LOST, MERGE_LOST -> BodyState.DISCARDED;
             default -> BodyState.PRESENT;
         };
         if (bodyState == BodyState.PENDING) {

@@ -76,12 +76,15 @@ public final class OutboundStream {
     /** Tells {@code callback} whether the stream may resume at {@code position}; starts a merge if this side went backward. */
     public void verifyPosition(StreamPosition position, Consumer<Boolean> callback) {
         long handshakeNumber = handshakeReader.startHandshake();
-        Boolean hasRegressed = handshakeReader.tryRead(() -> identity.hasRegressed(position));
-        if (hasRegressed == null) {
+        var assessment = handshakeReader.tryRead(() -> identity.assessPosition(position));
+        if (assessment == null) {
             handshakeReader.scheduleRetry(handshakeNumber, () -> verifyPosition(position, callback));
             return;
         }
-        if (hasRegressed) {
+        if (assessment.mayHaveForked()) {
+            state.setValue(HeaderField.MAY_HAVE_FORKED, true);
+        }
+        if (assessment.hasRegressed()) {
             mergeCoordinator.startRecovery(position.streamId());
         }
         firstHandshake.scheduleCompletion(position, () -> completeHandshake(position, callback));

@@ -155,8 +155,8 @@ public sealed interface HeaderField {
     /** The highest loser among the conflict records from discarded replicas. */
     Timestamp REINSERTED_TIMESTAMP = new Timestamp(52);
 
-    /** Whether the partition has had an import, so that its target stores every branch. */
-    Flag HAS_IMPORTS = new Flag(53);
+    /** Whether the target stores every branch, because the partition has had an import or an untracked branch. */
+    Flag IS_BRANCH_REPORTED = new Flag(53);
 
     /** The latest of this site's forgotten writes that the other site had received. */
     Timestamp RETURNED_TIMESTAMP = new Timestamp(54);
@@ -170,7 +170,13 @@ public sealed interface HeaderField {
     /** The {@link #HYBRID_CLOCK} at that time, which only later arrivals exceed, or 0. */
     Timestamp RESTART_TIMESTAMP = new Timestamp(57);
 
-    int FIELD_COUNT = 58;
+    /** Whether the other site may hold versions from a fork of the history, until the merge with it ends. */
+    Flag MAY_HAVE_FORKED = new Flag(58);
+
+    /** The latest version that a merge took for purged while {@link #MAY_HAVE_FORKED} was set. */
+    Timestamp UNPROVEN_PURGE_TIMESTAMP = new Timestamp(59);
+
+    int FIELD_COUNT = 60;
 
     int index();
 

@@ -12,6 +12,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationViews;
+import io.twinsite.model.ReceivedHistory;
 import io.twinsite.model.Site;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
@@ -102,6 +103,8 @@ class PayloadCodecTest {
                 new Message.Open(1023, random.nextLong(), new StreamOffer(1, 2, 3, 4, 5)),
                 new Message.Open(0, 1, new StreamOffer(1, 2, 3, 4, 5, new StreamOffer.Predecessor(6, 7))),
                 new Message.Opened(4, random.nextLong(), new StreamPosition(5, 6, random.nextInt())),
+                new Message.Opened(
+                        4, 1, new StreamPosition(5, 0, 7, List.of(8L), 9, new ReceivedHistory(2, 3L << 32, 4, true))),
                 new Message.Batch(random.nextInt(1024), MutationViews.of(createMutations())),
                 new Message.Batch(5, MutationViews.of(createMutations())),
                 new Message.Bodies(2, 200, createMutations()),

@@ -37,6 +37,7 @@ class RandomizedRecoveryTest {
     private final List<ConflictRecord> erasedConflicts = new ArrayList<>();
 
     private PartitionPair pair;
+    private DocumentAudit audit;
     private int writeCount;
 
     static IntStream listSeeds() {
@@ -89,6 +90,28 @@ class RandomizedRecoveryTest {
     // These need a renewed branch, and a branch whose first offer the target has lost.
     @ValueSource(ints = {870, 971, 907})
     void convergesAfterRestoresOfAbandonedForks(int seed) {
+        runForkSchedule(seed, FORK_STEP_COUNT, /* upgradeStep= */ -1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    // In the first three, one scan raises a vector that the other has yet to read. The rest need a replay and a
+    // successor.
+    @ValueSource(ints = {151, 1966, 2114, 10928, 18320})
+    void recordsVersionsThatAnotherForkHasReplaced(int seed) {
+        runForkSchedule(seed, /* keyCount= */ 2, /* upgradeStep= */ -1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    // These need a replay, a suspected fork at the side that counts as intact, and a second restore of one copy.
+    @ValueSource(ints = {423, 1440, 5440, 6708})
+    void convergesAfterRestoresOfForksThatPrecedeUpgrade(int seed) {
+        runForkSchedule(seed, FORK_STEP_COUNT, /* upgradeStep= */ FORK_STEP_COUNT / 2);
+    }
+
+    /** At {@code upgradeStep}, the disks and all backups so far become those of release 0.3.0. */
+    private void runForkSchedule(int seed, int keyCount, int upgradeStep) {
         createPair(seed);
         List<PartitionHost> hosts = List.of(pair.east, pair.west);
         // Otherwise the time that a restore lost delays the purges.
@@ -96,18 +119,26 @@ class RandomizedRecoveryTest {
         var backups = new ArrayList<>(List.of(createBackups()));
 
         for (int step = 0; step < FORK_STEP_COUNT; step++) {
+            if (step == upgradeStep) {
+                backups.replaceAll(backup -> Map.of(
+                        pair.east, UntrackedBackups.convertBackup(backup.get(pair.east)),
+                        pair.west, UntrackedBackups.convertBackup(backup.get(pair.west))));
+                hosts.forEach(host -> host.restoreBackup(UntrackedBackups.convertBackup(host.createBackup())));
+                verifyConvergence();
+            }
             // In half of the runs only east writes, so west's stream shows no fork.
             PartitionHost writer = seed % 4 < 2 || pair.random.nextBoolean() ? pair.east : pair.west;
             PartitionHost host = hosts.get(pair.random.nextInt(hosts.size()));
             PartitionHost peer = host == pair.east ? pair.west : pair.east;
             Map<PartitionHost, Backup> backup = backups.get(pair.random.nextInt(backups.size()));
+            String key = "pallet-" + step % keyCount;
             switch (pair.random.nextInt(16)) {
-                case 0, 1 -> writer.writeDocument("pallet-" + step, "scan-" + writeCount++);
+                case 0, 1 -> audit.writeDocument(writer, key, "scan-" + writeCount++);
                 case 2 -> purgeTombstone(writer, "purged-" + step);
                 case 3, 4, 5 -> backups.add(createBackups());
                 case 6 -> {
                     pair.setLinkStalled(true);
-                    writer.writeDocument("pallet-" + step, "unshipped-" + writeCount++);
+                    audit.writeDocument(writer, key, "unshipped-" + writeCount++);
                     pair.advanceTime(Duration.ofMillis(200));
                     backups.add(createBackups());
                     restoreBackup(writer, backup.get(writer));
@@ -119,10 +150,11 @@ class RandomizedRecoveryTest {
                     restoreBackup(host, backup.get(host));
                 }
                 case 10 -> restoreBackup(host, backup.get(host));
-                case 11 -> host.readDocuments().keySet().stream().limit(1).forEach(key -> submitImport(host, key));
+                case 11 ->
+                    host.readDocuments().keySet().stream().limit(1).forEach(imported -> submitImport(host, imported));
                 default -> host.failOver();
             }
-            verifyConvergence();
+            audit.verifyNoDocumentIsLost(this::verifyConvergence);
         }
     }
 
@@ -158,6 +190,7 @@ class RandomizedRecoveryTest {
                 seed,
                 seed % 3 == 0 ? PartitionPair.STORE_SETTINGS.withBacklogBudget(0) : PartitionPair.STORE_SETTINGS,
                 seed % 2 == 0 ? PartitionPair.ALWAYS_ELIDING : ReplicatorSettings.DEFAULTS);
+        audit = new DocumentAudit(pair);
     }
 
     private void runSchedule(Consumer<PartitionHost> disaster) {
@@ -240,7 +273,7 @@ class RandomizedRecoveryTest {
         return Stream.of(pair.east.listConflicts(), pair.west.listConflicts(), erasedConflicts)
                 .flatMap(List::stream)
                 .anyMatch(conflict -> conflict.key().equals(write.key())
-                        && hasLoserSeen(conflict, host, write)
+                        && (hasLoserSeen(conflict, host, write) || audit.isSuccessor(conflict, write))
                         && conflict.reason() == ConflictRecord.Reason.RECOVERY
                         && conflict.winnerVersion().equals(Version.NONE));
     }

@@ -3,8 +3,8 @@ package io.twinsite.shard.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.twinsite.model.StreamOffer;
 import io.twinsite.partition.api.Verdict;
-import io.twinsite.partition.state.Table;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
@@ -146,20 +146,66 @@ class RepeatedRecoveryTest {
 
     /** Both forks were written by release 0.3.0, which stored no predecessors. */
     @Test
-    @ExpectedFailure(messagePattern = "(?s)to contain exactly.*other")
     void convergesAfterRestoreOfForkThatPrecedesUpgrade() {
         var backup = startNewPairAfterBackup();
         for (PartitionHost host : List.of(pair.east, pair.west)) {
-            host.restoreBackup(removeBranchRows(host.createBackup()));
+            host.restoreBackup(UntrackedBackups.convertBackup(host.createBackup()));
         }
         assertThatCode(pair::waitUntilConverged)
                 .withFailMessage("the upgrade failed")
                 .doesNotThrowAnyException();
 
-        pair.east.restoreBackup(removeBranchRows(backup));
+        pair.east.restoreBackup(UntrackedBackups.convertBackup(backup));
         pair.waitUntilConverged();
 
         assertThat(pair.west.readDocuments()).containsOnlyKeys("other", "pallet");
+    }
+
+    /** Neither side has a row, and the positions are those of a healthy upgrade. */
+    @Test
+    @ExpectedFailure(messagePattern = "(?s)to contain exactly.*other")
+    void convergesAfterRestoreOfBothSitesToDifferentForksThatPrecedeUpgrade() {
+        var eastBackup = startNewPairAfterBackup();
+        var westBackup = pair.west.createBackup();
+
+        pair.east.restoreBackup(UntrackedBackups.convertBackup(eastBackup));
+        pair.west.restoreBackup(UntrackedBackups.convertBackup(westBackup));
+
+        pair.waitUntilConverged();
+    }
+
+    @Test
+    void needsNoMergeAfterUpgrade() {
+        writeDocument(pair.east, "first");
+        writeDocument(pair.west, "second");
+        failOverRepeatedly(3);
+
+        for (PartitionHost host : List.of(pair.east, pair.west)) {
+            host.restoreBackup(UntrackedBackups.convertBackup(host.createBackup()));
+        }
+        failOverRepeatedly(1);
+
+        assertThat(List.of(pair.east.getStreamId(), pair.west.getStreamId()))
+                .containsOnly(StreamOffer.INITIAL_STREAM_ID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsVersionOfAbandonedForkThatLosesToLaterWrite(boolean isReplacedBySameSite) {
+        pair.waitUntilConverged();
+        var eastBackup = pair.east.createBackup();
+        var westBackup = pair.west.createBackup();
+        writeDocument(pair.east, "abandoned");
+        pair.advanceTime(Duration.ofSeconds(1));
+        var abandonedBackup = pair.east.createBackup();
+        pair.east.restoreBackup(eastBackup);
+        pair.west.restoreBackup(westBackup);
+        writeDocument(isReplacedBySameSite ? pair.east : pair.west, "later");
+
+        pair.east.restoreBackup(abandonedBackup);
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY abandoned");
     }
 
     /** With 9 failovers the present fork has the higher generation, so east takes west's position for a descendant. */
@@ -185,12 +231,8 @@ class RepeatedRecoveryTest {
         assertThat(pair.describeConflicts()).contains("RECOVERY first");
     }
 
-    /**
-     * East's checkpoint is below west's trimmed sequence, so east resets its position before west can see its branch.
-     * West then counts as intact, and takes the document for a purged one.
-     */
+    /** East's checkpoint is below west's trimmed sequence, so only the position before the gap shows west the fork. */
     @Test
-    @ExpectedFailure(messagePattern = "RECOVERY first")
     void recordsDocumentOfAbandonedForkThatOnlyItsTargetHolds() {
         pair.waitUntilConverged();
         var eastBackup = pair.east.createBackup();
@@ -228,19 +270,6 @@ class RepeatedRecoveryTest {
 
         assertThat(pair.west.readDocuments()).containsOnlyKeys("other", "pallet");
         assertThat(pair.describeConflicts()).isEmpty();
-    }
-
-    /** Returns a copy of {@code backup} without the rows of {@code BranchTree}, whose key prefixes are 5 and 6. */
-    private static PartitionHost.Backup removeBranchRows(PartitionHost.Backup backup) {
-        var engine = backup.engine().copyDurableState();
-        var storage = engine.getPartition(0);
-        var table = storage.getTable(Table.REPLACED_STREAMS.getId());
-        var rows = table.scanRecords(new byte[] {5}, new byte[] {7}, Integer.MAX_VALUE, Integer.MAX_VALUE);
-        assertThat(rows).isNotEmpty();
-        rows.forEach(row -> table.deleteRecord(row.key()));
-        storage.markApplied(storage.getAppliedIndex());
-        engine.flushShards();
-        return new PartitionHost.Backup(engine, backup.writes());
     }
 
     private void failOverRepeatedly(int count) {
