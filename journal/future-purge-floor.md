@@ -19,3 +19,7 @@ gave a re-created key a version a year below its tombstone's, which breaks P2
 
 **Simulator.** In seed 21002456, both sites were 50 days ahead at their first boot and purged a tombstone, and a new key was
 dated 27 s above it. `ClockCorrection` counts such a write as `known_issue.future_purge_floor`, and fails any other early date.
+
+In seed 41007483 the key existed, dated 1 s above the floor, and its next write was dated 31 s later. The checker allowed that only for
+absent keys. The product is right: that version could have come from the mapping, and without it the write would lose to an
+earlier one that creates the key at the other site. The checker now accepts both (`ClockCorrectionTest`).

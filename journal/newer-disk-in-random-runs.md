@@ -25,6 +25,14 @@ first commit of each term at once, which covers an election after the copy.
 **Test.** `NewerDiskTest`, `ForkedGroupTest.salvagesForkedEntriesBeyondStoredCommitPosition` and
 `salvagesNoUncommittedEntriesOfLeaderThatWasReplacedBeforeRestart`.
 
+## A newer copy after an older one
+
+Seed 41017035 had a `recovery` record without a disaster. A leader's disk was copied with two uncommitted entries. The node returned
+to an older copy, took part in an election that ended the term, and then returned to the newer copy.
+
+The disks are the same as if the entries had committed and all three nodes had then been restored from older copies. That history needs the
+salvage, so the record stays. The checker accepts it only for a write that never committed, at a site that had such a copy (`AbandonedCopyTest`).
+
 ## A newer disk beside an empty one
 
 The site is restored and serves on A, B and C. Then B loses its disk, and C's is replaced by the newer one of the abandoned branch.

@@ -77,8 +77,7 @@ final class ClockCorrection implements Invariant {
         long maxTimestamp = Math.max(maxClockNanos, previous.version().timestamp());
         long timestamp = written.version().timestamp();
         if (timestamp > maxTimestamp + TOLERANCE_NANOS
-                && previous.isDeleted()
-                && followsFirstBootTombstone(operation, timestamp, maxClockNanos)) {
+                && followsFirstBootTombstone(operation, previous, timestamp, maxClockNanos)) {
             cluster.getScheduler().addCoverage("known_issue.future_purge_floor", 1);
             return;
         }
@@ -115,9 +114,11 @@ final class ClockCorrection implements Invariant {
 
     /**
      * Matches a known issue. A group whose first leader found both sites' clocks ahead can purge a tombstone that it
-     * received before its time has come. Both sites then date the partition's new keys just beyond that tombstone.
+     * received before its time has come. Both sites then date the partition's new keys just beyond that tombstone,
+     * and so they do a document that is already dated there.
      */
-    private boolean followsFirstBootTombstone(Operation operation, long timestamp, long maxClockNanos) {
+    private boolean followsFirstBootTombstone(
+            Operation operation, DocumentHistory.State previous, long timestamp, long maxClockNanos) {
         int partition = cluster.getGroup(operation.site(), operation.getKey()).partition();
         return history.listDocumentIds().stream()
                 .filter(id -> cluster.getGroup(id.site(), id.key()).partition() == partition)
@@ -128,6 +129,7 @@ final class ClockCorrection implements Invariant {
                         && tombstone.timestamp() - maxClockNanos
                                 <= initialOffsetsByGroup.getOrDefault(
                                         new GroupId(tombstone.site().getPeer(), partition), 0L))
+                .filter(tombstone -> previous.isDeleted() || previous.version().timestamp() >= tombstone.timestamp())
                 .anyMatch(tombstone -> timestamp > tombstone.timestamp()
                         && timestamp - tombstone.timestamp() <= MAX_PURGE_FLOOR_EXCESS.toNanos());
     }

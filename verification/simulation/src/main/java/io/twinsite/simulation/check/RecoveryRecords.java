@@ -11,6 +11,7 @@ import io.twinsite.simulation.check.DocumentHistory.State;
 import io.twinsite.simulation.cluster.Disaster;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.DamagedPartitionException;
 import java.util.HashMap;
@@ -84,15 +85,26 @@ final class RecoveryRecords implements Invariant {
     private void checkNoRecoveryReason(Replica leader) {
         try {
             for (ConflictRecord conflict : leader.listConflicts()) {
-                Violation.checkThat(
-                        conflict.reason() != ConflictRecord.Reason.RECOVERY,
-                        "rule 10: a record has the reason recovery although no site went backward",
-                        leader,
-                        conflict);
+                if (conflict.reason() == ConflictRecord.Reason.RECOVERY) {
+                    Violation.checkThat(
+                            isUncommittedWriteOfAbandonedCopy(conflict),
+                            "rule 10: a record has the reason recovery although no site went backward",
+                            leader,
+                            conflict);
+                    cluster.getScheduler().addCoverage("known_issue.abandoned_copy_salvaged", 1);
+                }
             }
         } catch (DamagedDocumentException | DamagedPartitionException _) {
             cluster.getScheduler().addCoverage("conflicts.damaged_reads", 1);
         }
+    }
+
+    /** Matches a known issue. The disks are those of a restored site, whose newer disk holds acknowledged writes. */
+    private boolean isUncommittedWriteOfAbandonedCopy(ConflictRecord conflict) {
+        Site site = conflict.lostAt();
+        return conflict.loserVersion().site() == site
+                && history.findStreamedWrite(conflict.key(), conflict.loserVersion()) == null
+                && cluster.getNodes(site).stream().anyMatch(SimulatedNode::hadAbandonedCopy);
     }
 
     private void readChanges(Replica replica) {

@@ -31,6 +31,7 @@ public final class SimulatedNode {
     private boolean hadDiskFault;
     private boolean hadDamage;
     private boolean hadForkedDisks;
+    private boolean hadAbandonedCopy;
     private long diskId;
     private long earliestStartNanos;
     private long lastDataLossNanos;
@@ -164,6 +165,15 @@ public final class SimulatedNode {
         salvage.deletePendingFiles();
         diskId = forkedDiskId;
         hadForkedDisks = true;
+    }
+
+    /** Signals that the node gets a copy of its disks that is newer than one to which it has returned before. */
+    public void recordAbandonedCopy() {
+        hadAbandonedCopy = true;
+    }
+
+    public boolean hadAbandonedCopy() {
+        return hadAbandonedCopy;
     }
 
     boolean hadForkedDisks() {

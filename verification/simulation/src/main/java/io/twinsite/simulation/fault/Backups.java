@@ -6,10 +6,12 @@ import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Copies of all nodes' disks, each set taken at one instant. */
 final class Backups {
@@ -18,6 +20,9 @@ final class Backups {
     private final Map<Site, Integer> firstUsableIndexes = new TreeMap<>();
 
     private final Map<NodeId, ForkedDisks> forkedDisksByNode = new TreeMap<>();
+
+    /** The indexes of the backups whose state each node has left by returning to an older one. */
+    private final Map<NodeId, BitSet> abandonedIndexesByNode = new TreeMap<>();
 
     private record ForkedDisks(NodeDisks disks, long diskId) {}
 
@@ -31,10 +36,17 @@ final class Backups {
         backups.add(disksByNode);
     }
 
-    /** Stops {@code node} and gives it an older copy of its disks. */
+    /** Stops {@code node} and gives it an earlier copy of its disks. */
     void restoreNode(SimulatedNode node) {
         int firstIndex = firstUsableIndexes.getOrDefault(node.getId().site(), 0);
-        restoreDisks(node, cluster.getScheduler().pickElement(backups.subList(firstIndex, backups.size())));
+        int index = cluster.getScheduler()
+                .pickElement(IntStream.range(firstIndex, backups.size()).boxed().toList());
+        BitSet abandonedIndexes = abandonedIndexesByNode.computeIfAbsent(node.getId(), _ -> new BitSet());
+        if (abandonedIndexes.get(index)) {
+            node.recordAbandonedCopy();
+        }
+        abandonedIndexes.set(index + 1, backups.size());
+        restoreDisks(node, backups.get(index));
     }
 
     /** Stops the nodes of {@code site} and gives them their disks from any one backup. */
