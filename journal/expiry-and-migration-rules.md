@@ -1,0 +1,52 @@
+# Rules 11 and 13, as modelled
+
+Rules 11 (expiry) and 13 (migrated writes) were written before any code or model. `check_expiry.py` (5 scenarios, 191,779
+states, 13 mutants, 5 s) and `check_migration.py` (2 scenarios, 375,289 states, 9 mutants, 12 s) check them for one
+document. The central idea of each holds: an expiry with the same version beats no write, and a copy with the source's
+timestamp needs no new case in rule 3. The first wording left these holes. Each was found while writing the model; the
+mutant shows the violation.
+
+## Rule 11
+
+| First wording | What goes wrong | Mutant | Correction |
+|---|---|---|---|
+| "No request sees a document after its expiry", by comparing the time on each read | The next leader's clock is slower, and the document returns | `read-commits-nothing` | The request commits the expiry step before its answer |
+| Silent on who purges, although both sites made their own tombstone | The origin purges, and an older write that is still on the link revives the key | `both-sites-purge` | Rule 7 applies to the *version's* receiver |
+| Rule 7's marker removes "the tombstone" | The origin may still hold the live document: its sweep lags, or it was locked. Ignoring the marker leaves the sites different, and removing it silently hides it from the feed | `marker-needs-tombstone`, `marker-skips-expiry` | The marker expires it first |
+| "Merges treat an expired document as its tombstone" | Rule 10 takes one version with two contents for a reissued version. A restored site's live copy then revives the other site's tombstone, and a replay gets a conflict record. Comparing by the clock does not help while the clocks differ | `merge-compares-states`, `tombstone-drops-expiry` | The tombstone keeps the expiry time, which tells it from a delete |
+| "Expiry follows the site's time" | A site that starts with wrong clocks while the link is down expires documents for good. The other site keeps them under the same version, so nothing ever reconciles the two (P5) | `expiry-trusts-one-site` | Unconfirmed forward steps are left out, as for purges (`FloorLimit`) |
+
+Two more came from reading the code, and are outside the model. A lock request that waits in a queue could lock the
+document again and again past its expiry, so a grant now takes the expiry step first. Record repair assumed that a version
+identifies its content, and would have replaced a damaged body with the other site's empty tombstone.
+
+For wrong clocks we also considered hiding a document by the partition's hybrid clock, and making the tombstone only once
+both sites' times have passed. A correction would then bring the document back. That needs a third state in every condition,
+lock and queue, and a queue that forms for a hidden document makes it visible again. The chosen rule costs lateness instead:
+a site whose machines all reboot while the link is down expires documents late by its downtime, until it hears the other site.
+
+What remains: if *both* sites agree on a wrong time and it is corrected during the sweep, one may have expired documents that
+the other keeps until their true expiry. `verify` reports them.
+
+## Rule 13
+
+| First wording | What goes wrong | Mutant | Correction |
+|---|---|---|---|
+| "Newer than the document", as a version | A copy at `west` beats the same copy from `east` by the site ID, so copying twice changes the version | `tie-break` | Compare timestamps only |
+| Silent on absent keys | A purged delete is revived | `no-purge-floor` | Test against `purgeFloor` |
+| | But that floor is per partition, so skipping a write below it silently drops documents that were never deleted | `skip-below-floor` | Refuse it with an error |
+| | The same test at the other site drops an acknowledged write, because the floors differ | `purge-floor-at-target` | Only the receiving site tests |
+| | A delete that precedes its put leaves nothing, and the put then creates the document | `skip-delete-of-absent-key` | It leaves a tombstone |
+| Silent on writes without effect | Streaming one hits rule 3's duplicate test, and gets no verdict | `stream-older-write` | It is not streamed |
+| Silent on locks | Rule 1 would lift a queued copy above the holder's write | `queued-copy-follows-rule-1` | It is compared when it lands |
+
+Three corrections come from reasoning alone:
+
+- A migrated tombstone is older than the retention on arrival. Its purge would raise `purgeFloor` within a minute, and the
+  rest of the migration would be refused. So its retention counts from its arrival. A cluster that has already purged
+  tombstones, expired ones included, still refuses older absent keys; migrating into it needs a floor per collection, or a
+  waiver from the operator.
+- "It never replaces a live write" holds only for a live write with a higher timestamp. If the source's clock is ahead, a late
+  copy can beat a write made after the switch, so the switch must wait until the clocks have passed the last copied timestamp.
+- Rule 10 assumes that a site's own timestamps rise with its stream (`RETAINED_TIMESTAMP`). A migrated write that a restore
+  forgets, and that a later write displaces, therefore gets no `recovery` record. The source still holds it.
