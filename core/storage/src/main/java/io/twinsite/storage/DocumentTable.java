@@ -61,6 +61,20 @@ public interface DocumentTable {
     /** Returns at least the stored size of the body and the user attributes of {@code key}, or 0 if it is absent. */
     int estimateSizeBytes(Key key);
 
+    /** Returns the expiry time of a live document, rounded up to a second, or 0 if it has none. Reads no record. */
+    long getExpiryMillis(Key key);
+
+    /** Returns the number of live documents that have an expiry time. Reads no record. */
+    long countExpiringDocuments();
+
+    /**
+     * Returns up to {@code maxCount} live documents that expire by {@code timeMillis}, and reads no other's record. A
+     * search omits damaged documents. It may omit or repeat others if the partition changes between its pages.
+     *
+     * @param cursor {@link ExpiredKeys#START}, or a page's {@code nextCursor}
+     */
+    ExpiredKeys findExpiredKeys(long cursor, long timeMillis, int maxCount);
+
     /** With {@link Attributes#INHERITED}, keeps the local attributes, which are empty if the key was absent. */
     void putDocument(Document document);
 

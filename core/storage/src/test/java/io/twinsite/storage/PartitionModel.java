@@ -36,10 +36,19 @@ public final class PartitionModel {
     private final TreeMap<Key, Document> documents = new TreeMap<>(ScanOrder.KEY_COMPARATOR);
     private final TreeMap<Long, Mutation> mutations = new TreeMap<>();
     private final TreeMap<String, String> records = new TreeMap<>();
+    private final boolean hasExpiries;
     private boolean isSizeEstimated;
     private int partition;
     private long lastSequence;
     private long appliedIndex;
+
+    public PartitionModel() {
+        this(true);
+    }
+
+    public PartitionModel(boolean hasExpiries) {
+        this.hasExpiries = hasExpiries;
+    }
 
     /** Returns a document whose metadata and body derive from {@code timestamp}. */
     public static Document createDocument(Key key, long timestamp, int bodyBytes) {
@@ -82,7 +91,7 @@ public final class PartitionModel {
     }
 
     public PartitionModel copyModel() {
-        var copy = new PartitionModel();
+        var copy = new PartitionModel(hasExpiries);
         copy.documents.putAll(documents);
         copy.mutations.putAll(mutations);
         copy.records.putAll(records);
@@ -98,7 +107,7 @@ public final class PartitionModel {
         for (int entryIndex = 0; entryIndex < entryCount; entryIndex++) {
             var key = Key.of("pallet-" + random.nextInt(KEY_COUNT));
             Document document = createDocument(key, createTimestamp(random), random.nextInt(400));
-            changeDocument(storage.getDocuments(), random, document);
+            changeDocument(storage.getDocuments(), random, hasExpiries ? addExpiry(document) : document);
             changeMutationLog(storage.getMutationLog(), random, document);
             changeRecord(storage.getTable(TABLE_ID), random);
             storage.markApplied(++appliedIndex);
@@ -114,6 +123,7 @@ public final class PartitionModel {
                 .isEqualTo(documents.values().stream()
                         .map(document -> new Document(document.key(), document.metadata(), Content.EMPTY))
                         .toList());
+        assertExpiriesMatch(storage.getDocuments());
         MutationLog log = storage.getMutationLog();
         assertThat(log.readMutations(0, Integer.MAX_VALUE)).isEqualTo(List.copyOf(mutations.values()));
         assertThat(log.getLastSequence()).isEqualTo(lastSequence);
@@ -128,6 +138,35 @@ public final class PartitionModel {
         }
         assertThat(scanRecords(storage.getTable(TABLE_ID), new byte[0], null, Integer.MAX_VALUE))
                 .isEqualTo(List.copyOf(records.entrySet()));
+    }
+
+    /** Gives a third of the documents an expiry time, which may need all 32 bits of its seconds. */
+    private static Document addExpiry(Document document) {
+        long timestamp = document.metadata().version().timestamp();
+        long expiryMillis = timestamp % 3 == 0 ? 1000 * (timestamp >>> 31) : Content.NO_EXPIRY;
+        return new Document(
+                document.key(), document.metadata(), document.content().withExpiry(expiryMillis));
+    }
+
+    private void assertExpiriesMatch(DocumentTable table) {
+        var expiring = documents.values().stream()
+                .filter(document -> document.content().expiryMillis() != Content.NO_EXPIRY)
+                .toList();
+        assertThat(table.countExpiringDocuments()).isEqualTo(expiring.size());
+        for (long timeMillis : new long[] {1000L << 30, 1000L << 32}) {
+            var keys = new ArrayList<Key>();
+            long cursor = ExpiredKeys.START;
+            do {
+                ExpiredKeys page = table.findExpiredKeys(cursor, timeMillis, 7);
+                keys.addAll(page.keys());
+                cursor = page.nextCursor();
+            } while (cursor != ExpiredKeys.START);
+            assertThat(keys)
+                    .containsExactlyInAnyOrderElementsOf(expiring.stream()
+                            .filter(document -> document.content().expiryMillis() <= timeMillis)
+                            .map(Document::key)
+                            .toList());
+        }
     }
 
     /** Half of the results have a counter below 256, which the index can cache. */
@@ -162,6 +201,8 @@ public final class PartitionModel {
         }
         assertThat(table.getMetadata(key)).isEqualTo(previous == null ? null : previous.metadata());
         assertCacheIsExact(table, key, previous);
+        assertThat(table.getExpiryMillis(key))
+                .isEqualTo(previous == null ? 0 : previous.content().expiryMillis());
         switch (random.nextInt(6)) {
             case 0 -> {
                 table.removeDocument(key);

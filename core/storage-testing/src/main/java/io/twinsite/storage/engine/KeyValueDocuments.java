@@ -1,5 +1,7 @@
 package io.twinsite.storage.engine;
 
+import java.util.stream.Stream;
+import io.twinsite.storage.ExpiredKeys;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
@@ -83,6 +85,27 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
     }
 
     @Override
+    public long getExpiryMillis(Key key) {
+        DocumentMetadata metadata = getMetadata(key);
+        return metadata == null || metadata.deleted() ? Content.NO_EXPIRY : readContent(key).expiryMillis();
+    }
+
+    @Override
+    public long countExpiringDocuments() {
+        return listExpiringDocuments(ScanOrder.START).count();
+    }
+
+    @Override
+    public ExpiredKeys findExpiredKeys(long cursor, long timeMillis, int maxCount) {
+        List<Key> keys = listExpiringDocuments(cursor)
+                .filter(document -> document.content().expiryMillis() <= timeMillis)
+                .map(Document::key)
+                .limit(maxCount)
+                .toList();
+        return new ExpiredKeys(keys, keys.size() < maxCount ? ExpiredKeys.START : ScanOrder.getPosition(keys.getLast()) + 1);
+    }
+
+    @Override
     public void putDocument(Document document) {
         var writer = new ByteWriter(CONTENT_HEADER_BYTES + document.content().getSizeBytes());
         document.content().writeTo(writer);
@@ -142,6 +165,11 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
     public void clear() {
         metadataTable.clear();
         contentTable.clear();
+    }
+
+    private Stream<Document> listExpiringDocuments(long fromPosition) {
+        return scanDocuments(fromPosition, Integer.MAX_VALUE, Integer.MAX_VALUE).documents().stream()
+                .filter(document -> !document.metadata().deleted() && document.content().expiryMillis() != Content.NO_EXPIRY);
     }
 
     private DocumentPage scanPage(long fromPosition, PageBuilder page, Function<Key, Content> contentReader) {

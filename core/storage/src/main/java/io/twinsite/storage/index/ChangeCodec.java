@@ -29,10 +29,20 @@ final class ChangeCodec {
     private static final int LONG_FIELDS = FINGERPRINT | METADATA_LOCATION | CONTENT_LOCATION | EAST_WORD | WEST_WORD;
     private static final int FIXED_BYTES = 1 + Integer.BYTES;
 
+    /** Precedes a change of the expiry time, with the new one. No change has both a single record and a content location. */
+    private static final byte EXPIRY_PREFIX = (byte) (IS_SINGLE_RECORD | CONTENT_LOCATION);
+
+    private static final int EXPIRY_PREFIX_BYTES = 1 + Integer.BYTES;
+
     private ChangeCodec() {}
 
     /** @param needsFingerprint whether {@code previous} is absent, or not the first entry at its position */
     static void appendChange(IndexBuffer buffer, IndexChange previous, IndexChange change, boolean needsFingerprint) {
+        if (change.expirySeconds != previous.expirySeconds) {
+            buffer.reserveBytes(1).set(JAVA_BYTE, buffer.getSizeBytes(), EXPIRY_PREFIX);
+            buffer.setSizeBytes(buffer.getSizeBytes() + 1);
+            buffer.appendInt(change.expirySeconds);
+        }
         VersionState oldState = previous.versionState;
         VersionState state = change.versionState;
         boolean isSingleRecord = change.contentLocation == change.metadataLocation;
@@ -59,15 +69,17 @@ final class ChangeCodec {
     }
 
     static long readPosition(MemorySegment source, long offset) {
-        return Integer.toUnsignedLong(source.get(INT, offset + 1));
+        return Integer.toUnsignedLong(source.get(INT, skipPrefix(source, offset) + 1));
     }
 
     static long getEndOffset(MemorySegment source, long offset) {
-        return offset + getChangeBytes(source.get(JAVA_BYTE, offset));
+        long flagsOffset = skipPrefix(source, offset);
+        return flagsOffset + getChangeBytes(source.get(JAVA_BYTE, flagsOffset));
     }
 
-    /** Applies the change at {@code offset} to {@code slice}, and overwrites {@code entry}. */
-    static void applyChange(MemorySegment source, long offset, IndexSlice slice, IndexChange entry) {
+    /** Applies the change at {@code startOffset} to {@code slice}, and overwrites {@code entry}. */
+    static void applyChange(MemorySegment source, long startOffset, IndexSlice slice, IndexChange entry) {
+        long offset = skipPrefix(source, startOffset);
         int flags = source.get(JAVA_BYTE, offset);
         long position = readPosition(source, offset);
         long fingerprint = readLongField(source, offset, flags, FINGERPRINT, 0);
@@ -79,14 +91,27 @@ final class ChangeCodec {
             entry.setEntry(position, fingerprint, 0, 0);
         }
         readFields(source, offset, flags, entry);
+        readExpiry(source, startOffset, entry);
         slice.applyChange(slot, entry);
     }
 
-    /** Reads the insertion at {@code offset} into {@code entry}. */
-    static void readInsertion(MemorySegment source, long offset, IndexChange entry) {
+    /** Reads the insertion at {@code startOffset} into {@code entry}. */
+    static void readInsertion(MemorySegment source, long startOffset, IndexChange entry) {
+        long offset = skipPrefix(source, startOffset);
         int flags = source.get(JAVA_BYTE, offset);
         entry.setEntry(readPosition(source, offset), readLongField(source, offset, flags, FINGERPRINT, 0), 0, 0);
         readFields(source, offset, flags, entry);
+        readExpiry(source, startOffset, entry);
+    }
+
+    private static long skipPrefix(MemorySegment source, long startOffset) {
+        return source.get(JAVA_BYTE, startOffset) == EXPIRY_PREFIX ? startOffset + EXPIRY_PREFIX_BYTES : startOffset;
+    }
+
+    private static void readExpiry(MemorySegment source, long startOffset, IndexChange entry) {
+        if (source.get(JAVA_BYTE, startOffset) == EXPIRY_PREFIX) {
+            entry.expirySeconds = source.get(INT, startOffset + 1);
+        }
     }
 
     private static void readFields(MemorySegment source, long offset, int flags, IndexChange entry) {

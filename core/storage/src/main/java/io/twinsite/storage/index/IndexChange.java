@@ -11,6 +11,9 @@ final class IndexChange {
     long contentLocation;
     boolean inheritsAttributes;
 
+    /** See {@link ExpiryTable}. */
+    int expirySeconds;
+
     /** Sets the key and the locations, and makes the version state unknown. */
     IndexChange setEntry(long newPosition, long newFingerprint, long newMetadataLocation, long taggedLocation) {
         position = newPosition;
@@ -18,6 +21,7 @@ final class IndexChange {
         metadataLocation = newMetadataLocation;
         contentLocation = Location.removeTag(taggedLocation);
         inheritsAttributes = Location.hasTag(taggedLocation);
+        expirySeconds = ExpiryTable.NONE;
         versionState.clear();
         return this;
     }

@@ -27,6 +27,7 @@ final class IndexSlice {
     private static final int SPARE_SLOT_COUNT = 8;
     private static final int HOME_SLOTS_PER_SPARE_SLOT = 128;
 
+    private final ExpiryTable expiries = new ExpiryTable();
     private MemorySegment slots = MemorySegment.NULL;
     private int homeSlotCount;
     private int slotCount;
@@ -38,6 +39,10 @@ final class IndexSlice {
 
     int getEntryCount() {
         return entryCount;
+    }
+
+    ExpiryTable getExpiries() {
+        return expiries;
     }
 
     @Nullable
@@ -62,7 +67,7 @@ final class IndexSlice {
         if (slot == NO_SLOT || !hasPosition(slot, position)) {
             return false;
         }
-        IndexEntry.readSlot(slots, slot, target);
+        readSlot(slot, target);
         return true;
     }
 
@@ -93,6 +98,8 @@ final class IndexSlice {
 
     /** Like {@link #applyChange(IndexChange)}, given the key's result of {@link #findSlot}. */
     void applyChange(int slot, IndexChange change) {
+        expiries.setSeconds(
+                change.position, change.fingerprint, change.isRemoval() ? ExpiryTable.NONE : change.expirySeconds);
         if (!hasPosition(slot, change.position)) {
             if (!change.isRemoval()) {
                 insertEntry(slot, change);
@@ -126,6 +133,7 @@ final class IndexSlice {
             return findSlot(entry.position, entry.fingerprint);
         }
         IndexEntry.writeSlot(slots, slot, entry);
+        expiries.setSeconds(entry.position, entry.fingerprint, entry.expirySeconds);
         entryCount++;
         return slot;
     }
@@ -148,7 +156,7 @@ final class IndexSlice {
         var entry = new IndexChange();
         for (int slot = 0; slot < slotCount; slot++) {
             if (isOccupied(slot)) {
-                IndexEntry.readSlot(slots, slot, entry);
+                readSlot(slot, entry);
                 consumer.accept(entry);
             }
         }
@@ -179,12 +187,14 @@ final class IndexSlice {
             copy.homeSlotCount = homeSlotCount;
             copy.slotCount = slotCount;
             copy.entryCount = entryCount;
+            copy.expiries.copyFrom(expiries);
         }
         return copy;
     }
 
     /** Frees the memory, and leaves the slice empty. */
     void clear() {
+        expiries.clear();
         NativeMemory.freeMemory(slots);
         slots = MemorySegment.NULL;
         homeSlotCount = 0;
@@ -195,6 +205,11 @@ final class IndexSlice {
     /** Sizes the table so that {@code expectedEntryCount} entries are halfway to the next resize. */
     void reserveEntries(int expectedEntryCount) {
         resizeTable(expectedEntryCount, (LOAD_AFTER_RESIZE + MAX_LOAD) / 2);
+    }
+
+    private void readSlot(int slot, IndexChange target) {
+        IndexEntry.readSlot(slots, slot, target);
+        target.expirySeconds = expiries.getSeconds(target.position, target.fingerprint);
     }
 
     private void resizeTable(int expectedEntryCount, double load) {

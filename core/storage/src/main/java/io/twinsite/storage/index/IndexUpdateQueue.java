@@ -45,6 +45,8 @@ public final class IndexUpdateQueue {
         IndexChange change = changes[entryCount].setEntry(
                 ScanOrder.getPosition(document), fingerprint, location, hasContent ? location : Location.NONE);
         change.inheritsAttributes = document.inheritsAttributes();
+        change.expirySeconds =
+                document.isDeleted() ? ExpiryTable.NONE : ExpiryTable.toSeconds(document.getExpiryMillis());
         change.versionState.setVersion(document);
         change.versionState.setNameId(indexes[partition].getOrAssignNameId(document));
         enqueueChange(partition);

@@ -4,6 +4,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.RecordView;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.DocumentTable;
+import io.twinsite.storage.ExpiredKeys;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionIndex implements IndexView, AutoCloseable {
     /** A record whose attributes a write inherits stays live with its replaced body, so a larger one is read instead. */
     private static final int MAX_UNREAD_RECORD_BYTES = 4 << 10;
+
+    private static final int MAX_SEARCHED_EXPIRY_COUNT = 32 << 10;
 
     private final SegmentTable segments;
     private final LongConsumer recordRetainer;
@@ -139,6 +143,45 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
         var _ = tryReadSummary(position, fingerprint, summary);
     }
 
+    /** See {@link DocumentTable#getExpiryMillis}. */
+    public synchronized long getExpiryMillis(long position, long fingerprint) {
+        return ExpiryTable.toMillis(getSlice(position).getExpiries().getSeconds(position, fingerprint));
+    }
+
+    public synchronized long countExpiringDocuments() {
+        return Arrays.stream(slices)
+                .mapToLong(slice -> slice.getExpiries().getEntryCount())
+                .sum();
+    }
+
+    /**
+     * Adds up to {@code maxCount} entries that expire by {@code timeMillis}, and returns the cursor of the next page. A page
+     * reads the expiry times of a few large slices at most.
+     */
+    public synchronized long collectExpiredEntries(
+            long cursor, long timeMillis, int maxCount, List<IndexEntry> entries) {
+        long timeSeconds = TimeUnit.MILLISECONDS.toSeconds(timeMillis);
+        int sliceIndex = (int) (cursor >>> Integer.SIZE);
+        int slot = (int) cursor;
+        for (long searchedCount = 0; searchedCount < MAX_SEARCHED_EXPIRY_COUNT; sliceIndex++, slot = 0) {
+            IndexSlice slice = slices[sliceIndex];
+            searchedCount += slice.getExpiries().mayHaveExpired(timeSeconds)
+                    ? slice.getExpiries().getEntryCount()
+                    : 0;
+            slot = slice.getExpiries().visitExpired(slot, timeSeconds, (position, fingerprint) -> {
+                entries.add(Objects.requireNonNull(slice.findEntry(position, fingerprint)));
+                return entries.size() < maxCount;
+            });
+            if (slot != ExpiryTable.END_SLOT) {
+                break;
+            }
+            if (sliceIndex == IndexSlice.COUNT - 1) {
+                return ExpiredKeys.START;
+            }
+        }
+        return (long) sliceIndex << Integer.SIZE | slot;
+    }
+
     synchronized int getOrAssignNameId(RecordView document) {
         return attributeNames.getOrAssignId(document);
     }
@@ -155,13 +198,14 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
         return getSlice(position).readHomeSlots(position);
     }
 
-    /** Inserts, replaces or removes a key. A change without a content location keeps the current one,
+    /** Inserts, replaces or removes a key. A change without a content location keeps the current one and its expiry time,
      * and one that inherits attributes keeps the metadata location. */
     synchronized void applyChange(IndexChange change) {
         IndexSlice slice = getSlice(change.position);
         int slot = slice.findSlot(change.position, change.fingerprint);
         if (change.contentLocation == Location.NONE && !change.isRemoval()) {
             change.contentLocation = slice.getContentLocation(slot, change.position);
+            change.expirySeconds = slice.getExpiries().getSeconds(change.position, change.fingerprint);
         }
         change.inheritsAttributes = change.inheritsAttributes && slice.tryReadSlot(slot, change.position, current);
         if (change.inheritsAttributes) {

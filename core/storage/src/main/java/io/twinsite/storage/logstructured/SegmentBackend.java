@@ -7,6 +7,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.RecordView;
 import io.twinsite.storage.DocumentPage;
+import io.twinsite.storage.ExpiredKeys;
 import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.StoredDocument;
@@ -151,6 +152,21 @@ final class SegmentBackend implements DocumentBackend {
         public @Nullable DocumentMetadata findCachedMetadata(Key key) {
             summaryKey = key;
             return getIndex().findCachedMetadata(ScanOrder.getPosition(key), computeFingerprint(key), summary);
+        }
+
+        @Override
+        public long getExpiryMillis(Key key) {
+            return getIndex().getExpiryMillis(ScanOrder.getPosition(key), computeFingerprint(key));
+        }
+
+        @Override
+        public long countExpiringDocuments() {
+            return getIndex().countExpiringDocuments();
+        }
+
+        @Override
+        public ExpiredKeys findExpiredKeys(long cursor, long timeMillis, int maxCount) {
+            return new ExpirySearch(getIndex(), reader, loader).findKeys(cursor, timeMillis, maxCount);
         }
 
         @Override

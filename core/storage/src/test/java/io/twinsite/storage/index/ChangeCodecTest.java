@@ -58,6 +58,7 @@ class ChangeCodecTest {
             change.metadataLocation = random.nextLong(1, 4);
             change.contentLocation = random.nextLong(4);
             change.inheritsAttributes = random.nextBoolean();
+            change.expirySeconds = random.nextInt(-1, 2);
             change.versionState.eastWord = random.nextLong(-1, 2);
             change.versionState.westWord = random.nextLong(-1, 2);
             change.versionState.casTickCount = random.nextInt(-1, 2);
@@ -85,6 +86,7 @@ class ChangeCodecTest {
                 entry.getTaggedLocation(),
                 entry.versionState.eastWord,
                 entry.versionState.westWord,
+                (long) entry.expirySeconds,
                 (long) entry.versionState.casTickCount)));
         return entries;
     }

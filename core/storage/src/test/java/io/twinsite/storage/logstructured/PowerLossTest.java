@@ -48,7 +48,8 @@ class PowerLossTest {
     void recoversEveryPartitionAtOrAfterItsDurableIndex(long seed) {
         loop = new EventLoop(seed);
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-            histories.add(new TreeMap<>(Map.of(0L, new PartitionModel())));
+            // The releases whose index is converted had no expiry.
+            histories.add(new TreeMap<>(Map.of(0L, new PartitionModel(seed % SEEDS_PER_CONVERSION_SEED != 0))));
         }
 
         for (int boot = 0; boot < BOOT_COUNT; boot++) {
