@@ -56,6 +56,10 @@ public record Content(int flags, int encoding, byte[] body, Attributes userAttri
         return new Content(flags, encoding, body, userAttributes, newExpiryMillis);
     }
 
+    public boolean expiresBy(long timeMillis) {
+        return hasExpiry() && expiryMillis <= timeMillis;
+    }
+
     public boolean hasExpiry() {
         return expiryMillis != NO_EXPIRY;
     }

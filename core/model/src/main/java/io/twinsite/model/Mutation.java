@@ -44,7 +44,9 @@ public record Mutation(
         /** As {@link #DISPLACED_DOCUMENT}, for a version whose content is lost. */
         DISPLACED_LOST(13),
         /** Asks for the vector that the version's site has lost, or answers with it. */
-        VECTOR_EXCHANGE(14);
+        VECTOR_EXCHANGE(14),
+        /** The version has expired by a time that may turn out to be wrong (rule 11). Its content is the expiry time. */
+        EXPIRY(15);
 
         /** In the order of their codes, which are consecutive. */
         private static final Kind[] KINDS = values();

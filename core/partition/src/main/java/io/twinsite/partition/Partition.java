@@ -112,6 +112,11 @@ public final class Partition implements StateMachine {
                 || requireLeader().getLocks().needsRead(write);
     }
 
+    /** Returns whether a request may have to expire the document, which reads all its metadata. Requires a leader. */
+    public boolean expiresSoon(Key key) {
+        return requireLeader().getExpirer().expiresSoon(key);
+    }
+
     /** Returns about the stored size of a document at a leader, or 0. */
     public int estimateStoredBytes(Key key) {
         return leader == null ? 0 : leader.getTransformer().estimateStoredBytes(key);

@@ -2,6 +2,7 @@ package io.twinsite.partition;
 
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
+import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -18,8 +19,13 @@ import io.twinsite.partition.document.LocalWriter;
 import io.twinsite.partition.document.PartitionClock;
 import io.twinsite.partition.document.RequestValidator;
 import io.twinsite.partition.document.SalvagedWriteResolver;
+import io.twinsite.partition.expiry.DocumentExpirer;
+import io.twinsite.partition.expiry.ExpiredReads;
+import io.twinsite.partition.expiry.ExpirySweeper;
+import io.twinsite.partition.expiry.ReadAfterWrite;
 import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.lock.LockServices;
+import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.recovery.BranchRenewal;
@@ -78,6 +84,8 @@ final class PartitionLeader {
     private final DamageGuard damageGuard;
     private final RangeGuard rangeGuard;
     private final BodyTransformer transformer;
+    private final DocumentExpirer expirer;
+    private final ExpiredReads expiredReads;
 
     private final ConflictPurger conflictPurger;
     private final TombstonePurger tombstonePurger;
@@ -112,12 +120,15 @@ final class PartitionLeader {
                 branchRenewal::recordImport);
         transformer = localWriter.getTransformer();
         var resolver = new MutationResolver(state, documents, clock, conflicts, merge);
+        expirer = new DocumentExpirer(state, documents);
+        expiredReads = new ExpiredReads(state, expirer, replies);
         locks = new LockManager(new LockServices(
                 state,
                 replies,
                 clock,
                 documents,
                 localWriter,
+                expirer,
                 damageGuard,
                 conflicts.getWinners(),
                 resolver::resolveMutation));
@@ -152,6 +163,10 @@ final class PartitionLeader {
                 .addLeader(
                         state.getCommitted().getPartition(),
                         new BodyDiscarder(state, mergeCoordinator::readMutations)::discardReplacedBodies);
+        // A rebuild removes the documents that have not changed since its start.
+        state.runOnFirstExpiry(
+                new ExpirySweeper(state, expirer, locks::isBlocked, merge::isRebuilding)::scheduleSweeps);
+        state.detectStoredExpiries();
         schedulePurges();
     }
 
@@ -169,6 +184,10 @@ final class PartitionLeader {
 
     BodyTransformer getTransformer() {
         return transformer;
+    }
+
+    DocumentExpirer getExpirer() {
+        return expirer;
     }
 
     LockManager getLocks() {
@@ -222,6 +241,7 @@ final class PartitionLeader {
                 || staleReadGuard.isActive()
                 || rangeGuard.isGuarded(key)
                 || locks.isBlocked(key)
+                || (write.getCondition().kind() != Condition.Kind.NONE && expirer.isDue(key))
                 || !RequestValidator.isKnownValid(key, write, context.getClusterVersion())) {
             return false;
         }
@@ -258,7 +278,7 @@ final class PartitionLeader {
     // Invariant: a request reads its document before it has any effect, so one that meets damage can be repeated.
     private void executeRequest(Request request, Consumer<Response> callback) {
         switch (request) {
-            case Request.Write write -> locks.submitWrite(write, callback);
+            case Request.Write write -> submitWrite(write, callback);
             case Request.Get get -> replies.confirmLeadership(isConfirmed -> answerRead(get, isConfirmed, callback));
             case Request.Lock lock -> {
                 var _ = state.getContent(lock.key());
@@ -268,9 +288,24 @@ final class PartitionLeader {
         }
     }
 
+    private void submitWrite(Request.Write write, Consumer<Response> callback) {
+        locks.submitWrite(
+                write.expiry().hasTime()
+                        ? write.withExpiry(write.expiry().resolveTime(context.getWallMillis()))
+                        : write,
+                write.returnsDocument()
+                        ? new ReadAfterWrite(
+                                callback,
+                                () -> answerRead(Request.Get.ofContent(write.key()), !state.isClosed(), callback))
+                        : callback);
+    }
+
     private void answerRead(Request.Get get, boolean isConfirmed, Consumer<Response> callback) {
         Response response;
         try {
+            if (isConfirmed && expirer.isCommittedDue(get.key()) && tryAnswerExpiredRead(get, callback)) {
+                return;
+            }
             response = isConfirmed ? readDocument(get) : Replies.NOT_LEADER;
         } catch (DamagedDocumentException _) {
             damageGuard.holdRequest(get, callback);
@@ -280,6 +315,18 @@ final class PartitionLeader {
             response = Replies.NOT_LEADER;
         }
         callback.accept(response);
+    }
+
+    /** Returns false if a committed lock or queue keeps the document visible. */
+    private boolean tryAnswerExpiredRead(Request.Get get, Consumer<Response> callback) {
+        if (!locks.isBlocked(get.key())) {
+            expiredReads.answerRead(get, callback);
+        } else if (locks.isBlockPending(get.key())) {
+            state.addCommitListener(CommitListener.ofEitherOutcome(() -> answerRead(get, !state.isClosed(), callback)));
+        } else {
+            return false;
+        }
+        return true;
     }
 
     private Response.@Nullable Failure findRefusal(Request request) {
@@ -345,6 +392,7 @@ final class PartitionLeader {
             tombstonePurger.purgeExpiredTombstones();
             conflictPurger.purgeExpiredConflicts();
             dictionaryCollector.collectDictionaries();
+            state.detectStoredExpiries();
             schedulePurges();
         });
     }

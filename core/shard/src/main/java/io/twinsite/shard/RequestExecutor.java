@@ -78,7 +78,7 @@ final class RequestExecutor implements AdmissionController.Host {
             return false;
         }
         DocumentTable documents = getDocuments(request.key());
-        return (request instanceof Request.Get get && get.omitsAttributes())
+        return (request instanceof Request.Get get && get.omitsAttributes() && !partition.expiresSoon(get.key()))
                 ? documents.prefetchContent(request.key(), onLoaded)
                 : documents.prefetchDocument(request.key(), mayReadContent(request), onLoaded);
     }
@@ -231,6 +231,7 @@ final class RequestExecutor implements AdmissionController.Host {
         }
         // An import reads the user attributes if they may exceed the size limit together with the local ones.
         return edit.body() != null
+                || edit.edits().isEmpty()
                 || getDocuments(write.key()).estimateSizeBytes(write.key()) > Limits.MAX_ATTRIBUTE_BYTES / 4 * 3
                 || !hasOnlyLocalPaths(edit.edits());
     }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cursor is opaque, and resumes {@code partition} after this change
  * @param keyBase64 the exact key, unless it is UTF-8
+ * @param expired whether a {@code DELETE} is an expiry, which keeps the version of the put
  * @param coalesced whether the line stands for changes that are no longer retained: writes, imports or both
  */
 public record ChangeJson(
@@ -20,6 +21,7 @@ public record ChangeJson(
         String keyBase64,
 
         Kind kind,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean expired,
         VersionJson version,
         @DecimalString long cas,
         boolean coalesced) {

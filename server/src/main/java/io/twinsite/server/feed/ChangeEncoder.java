@@ -25,9 +25,10 @@ final class ChangeEncoder {
     private static final byte[] PARTITION = encodeText("{\"partition\":");
     private static final byte[] CURSOR = encodeText(",\"cursor\":\"");
     private static final byte[] KEY = encodeText("\",\"key\":");
-    private static final byte[] PUT = encodeKind("put");
-    private static final byte[] DELETE = encodeKind("delete");
-    private static final byte[] IMPORT = encodeKind("import");
+    private static final byte[] PUT = encodeKind("\"put\"");
+    private static final byte[] DELETE = encodeKind("\"delete\"");
+    private static final byte[] EXPIRE = encodeKind("\"delete\",\"expired\":true");
+    private static final byte[] IMPORT = encodeKind("\"import\"");
     private static final byte[] EAST = encodeSite(Site.EAST);
     private static final byte[] WEST = encodeSite(Site.WEST);
     private static final byte[] COALESCED = encodeText("\",\"coalesced\":true}\n");
@@ -136,6 +137,7 @@ final class ChangeEncoder {
                     case PUT -> PUT;
                     case DELETE -> DELETE;
                     case IMPORT -> IMPORT;
+                    case EXPIRE -> EXPIRE;
                 });
         int digitCount = appendNumber(view.getTimestamp());
         appendBytes(view.getSite() == Site.EAST ? EAST : WEST);
@@ -189,8 +191,8 @@ final class ChangeEncoder {
         lineBytes += length;
     }
 
-    private static byte[] encodeKind(String name) {
-        return encodeText(",\"kind\":\"" + name + "\",\"version\":{\"timestamp\":\"");
+    private static byte[] encodeKind(String json) {
+        return encodeText(",\"kind\":" + json + ",\"version\":{\"timestamp\":\"");
     }
 
     private static byte[] encodeSite(Site site) {

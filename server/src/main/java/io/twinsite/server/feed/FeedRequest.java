@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,10 +110,10 @@ record FeedRequest(
     private static Set<Change.Kind> parseKinds(String text) {
         return splitList(text).stream()
                 .filter(name -> !name.equals(START_KIND))
-                .map(name -> switch (name) {
-                    case "put" -> Change.Kind.PUT;
-                    case "delete" -> Change.Kind.DELETE;
-                    case "import" -> Change.Kind.IMPORT;
+                .<Change.Kind>flatMap(name -> switch (name) {
+                    case "put" -> Stream.of(Change.Kind.PUT);
+                    case "delete" -> Stream.of(Change.Kind.DELETE, Change.Kind.EXPIRE);
+                    case "import" -> Stream.of(Change.Kind.IMPORT);
                     default ->
                         throw ApiException.ofInvalidRequest(
                                 "kinds must list put, delete, import or start: kinds=" + text);

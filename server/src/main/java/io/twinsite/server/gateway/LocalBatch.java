@@ -1,6 +1,5 @@
 package io.twinsite.server.gateway;
 
-import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -26,13 +25,13 @@ final class LocalBatch {
             return;
         }
         Consumer<Response> callback = response -> listener.accept(filterResponse(response));
-        if (request
-                        instanceof
-                        Request.Write(var key, Update.Put(int flags, byte[] body), Condition condition, boolean isAsync)
-                && !isAsync
+        if (request instanceof Request.Write write
+                && write.update() instanceof Update.Put(int flags, byte[] body)
+                && !write.replyWhenQueued()
+                && write.hasDefaultExpiry()
                 && body.length <= SmallWrite.MAX_VALUE_BYTES) {
             batch.getValues().writeRaw(body, 0, body.length);
-            batch.addSmallWrite(key, callback).setPut(condition, flags, body.length);
+            batch.addSmallWrite(write.key(), callback).setPut(write.condition(), flags, body.length);
         } else {
             batch.addRequest(request, callback);
         }

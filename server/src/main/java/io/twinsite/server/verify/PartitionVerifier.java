@@ -15,6 +15,7 @@ import io.twinsite.server.verify.ReplicaAccess.RangeQuery;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -29,6 +30,9 @@ import java.util.stream.Stream;
 final class PartitionVerifier {
     private static final Duration RESAMPLE_INTERVAL = Duration.ofMillis(200);
     private static final int MAX_POSTPONED_SUSPECTS = 128;
+
+    /** Covers the sites' clock skew and the duration of a call. */
+    private static final Duration EXPIRY_MARGIN = Duration.ofSeconds(30);
 
     private final ReplicaAccess access;
     private final int partition;
@@ -80,10 +84,14 @@ final class PartitionVerifier {
 
     // Replicas with different keys may stop at different positions; all then repeat the scan up to the lowest.
     private List<RangeDigest> digestCommonRange(long start, long end, long listedBuckets) {
-        var query = new RangeQuery(partition, start, end, listedBuckets);
+        var query = new RangeQuery(partition, start, end, listedBuckets, getCutoffMillis());
         List<RangeDigest> digests = Blocking.mapConcurrently(nodes, node -> access.digestRange(node, query));
         var ends = digests.stream().mapToLong(RangeDigest::end).summaryStatistics();
         return ends.getMin() == ends.getMax() ? digests : digestCommonRange(start, ends.getMin(), listedBuckets);
+    }
+
+    private static long getCutoffMillis() {
+        return Instant.now().plus(EXPIRY_MARGIN).toEpochMilli();
     }
 
     private static long findDifferingBuckets(List<RangeDigest> digests) {
@@ -158,7 +166,7 @@ final class PartitionVerifier {
     }
 
     private List<KeyObservation> observeKeys(List<Key> keys) {
-        var query = new KeyQuery(partition, keys);
+        var query = new KeyQuery(partition, keys, getCutoffMillis());
         List<KeySamples> samples = Blocking.mapConcurrently(nodes, node -> access.sampleKeys(node, query));
         var observations = new ArrayList<KeyObservation>();
         for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {

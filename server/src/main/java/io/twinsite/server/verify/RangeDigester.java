@@ -58,7 +58,7 @@ final class RangeDigester {
     }
 
     private void addDocument(Document document) {
-        var keyDigest = KeyDigest.fromDocument(document);
+        var keyDigest = KeyDigest.fromDocument(document, query.cutoffMillis());
         int bucket = ReplicaScanner.getBucket(document.key());
         bucketDigests[bucket] += keyDigest.digest();
         if ((query.listedBuckets() & (1L << bucket)) != 0) {

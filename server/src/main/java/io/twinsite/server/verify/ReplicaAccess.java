@@ -19,14 +19,23 @@ interface ReplicaAccess {
      *
      * @param listedBuckets the buckets whose keys are returned individually
      * @param priorKeyCount with {@code priorByteCount}, what the suspended calls for this range have digested
+     * @param cutoffMillis see {@link KeyDigest#fromDocument}
      */
-    record RangeQuery(int partition, long start, long end, long listedBuckets, int priorKeyCount, long priorByteCount) {
-        RangeQuery(int partition, long start, long end, long listedBuckets) {
-            this(partition, start, end, listedBuckets, 0, 0);
+    record RangeQuery(
+            int partition,
+            long start,
+            long end,
+            long listedBuckets,
+            long cutoffMillis,
+            int priorKeyCount,
+            long priorByteCount) {
+        RangeQuery(int partition, long start, long end, long listedBuckets, long cutoffMillis) {
+            this(partition, start, end, listedBuckets, cutoffMillis, 0, 0);
         }
 
         RangeQuery resumeAfter(RangeDigest digest) {
-            return new RangeQuery(partition, digest.end(), end, listedBuckets, digest.keyCount(), digest.byteCount());
+            return new RangeQuery(
+                    partition, digest.end(), end, listedBuckets, cutoffMillis, digest.keyCount(), digest.byteCount());
         }
     }
 
@@ -73,7 +82,7 @@ interface ReplicaAccess {
         }
     }
 
-    record KeyQuery(int partition, List<Key> keys) {}
+    record KeyQuery(int partition, List<Key> keys, long cutoffMillis) {}
 
     /**
      * One key and its replica's stream positions, read atomically.

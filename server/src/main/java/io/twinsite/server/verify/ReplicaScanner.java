@@ -50,20 +50,20 @@ final class ReplicaScanner {
     KeySamples sampleKeys(KeyQuery query) {
         try (var lease = pageBudget.openLease()) {
             return new KeySamples(query.keys().stream()
-                    .map(key -> sampleKey(query.partition(), key, lease))
+                    .map(key -> sampleKey(query, key, lease))
                     .toList());
         }
     }
 
-    private KeySample sampleKey(int partition, Key key, PageBudget.Lease lease) {
+    private KeySample sampleKey(KeyQuery query, Key key, PageBudget.Lease lease) {
         RawSample sample = lease.awaitPage(() -> replicas.queryReplica(
-                partition,
+                query.partition(),
                 queries -> lease.tryReadPage(() -> queries.scanDocuments(ScanOrder.getPosition(key), 1))
                         .map(page -> new RawSample(page, queries.getLockStatus(key), queries.getStatus()))));
         KeyDigest state = sample.page().documents().stream()
                 .filter(document -> document.key().equals(key))
                 .findFirst()
-                .map(KeyDigest::fromDocument)
+                .map(document -> KeyDigest.fromDocument(document, query.cutoffMillis()))
                 .orElse(null);
         return new KeySample(
                 state,

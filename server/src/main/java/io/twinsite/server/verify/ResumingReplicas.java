@@ -37,7 +37,8 @@ record ResumingReplicas(ReplicaAccess replicas, Duration retryTimeout) implement
         for (List<Key> keys : query.keys().stream()
                 .gather(Gatherers.windowFixed(MAX_SAMPLES_PER_CALL))
                 .toList()) {
-            samples.addAll(callWithRetries(() -> replicas.sampleKeys(node, new KeyQuery(query.partition(), keys)))
+            samples.addAll(callWithRetries(() ->
+                            replicas.sampleKeys(node, new KeyQuery(query.partition(), keys, query.cutoffMillis())))
                     .samples());
         }
         return new KeySamples(samples);

@@ -11,6 +11,8 @@ import io.twinsite.model.Limits;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.model.WinnerContent;
+import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.document.RequestContents;
 import io.twinsite.protocol.scan.PartitionPage;
@@ -32,7 +34,9 @@ class ReinsertionRoutesTest {
                         vector,
                         false,
                         ConflictRecord.BodyState.NOT_EVALUATED,
-                        RequestContents.createContent(new Update.Put(0, body), "not evaluated"),
+                        RequestContents.createContent(
+                                new Request.Write(Key.of("pallet"), new Update.Put(0, body), Condition.NONE),
+                                "not evaluated"),
                         ConflictRecord.Reason.RECOVERY,
                         winnerVersion,
                         vector,

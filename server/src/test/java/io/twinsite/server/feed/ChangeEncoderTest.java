@@ -42,6 +42,7 @@ class ChangeEncoderTest {
         "2, IMPORT, WEST, false, 9_1f, 10_1f",
         "2, PUT, WEST, true, 7-9_1f, 8-9_1f",
         "1, DELETE, EAST, false, 8-9, 9",
+        "3, DELETE, EAST, false, 0, 1",
         "1, DELETE, WEST, true, 999999999999999999-999999999999999999-0000abcd_fffffffffffffff,"
                 + " 999999999999999999-999999999999999999-0000abcd_fffffffffffffff"
     })
@@ -69,6 +70,7 @@ class ChangeEncoderTest {
                         key.toString(),
                         key.equals(KEYS.getLast()) ? "Yf8=" : null,
                         kind,
+                        storedKind == ChangeView.EXPIRE,
                         VersionJson.fromVersion(new Version(TIMESTAMP, site)),
                         cas,
                         coalesced);

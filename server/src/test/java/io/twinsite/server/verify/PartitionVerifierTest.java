@@ -160,6 +160,6 @@ class PartitionVerifierTest {
                 timestamp,
                 1,
                 Attributes.EMPTY);
-        return KeyDigest.fromDocument(new Document(KEY, metadata, Content.ofRaw(0, body.getBytes(UTF_8))));
+        return KeyDigest.fromDocument(new Document(KEY, metadata, Content.ofRaw(0, body.getBytes(UTF_8))), 0);
     }
 }

@@ -36,7 +36,7 @@ class ResumingReplicasTest {
     private static final int CACHED_PAGE_SIZE = 128;
     private static final int COLD_PAGE_SIZE = 5;
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
-    private static final RangeQuery FIRST_RANGE = new RangeQuery(0, ScanOrder.START, ScanOrder.END, -1L);
+    private static final RangeQuery FIRST_RANGE = new RangeQuery(0, ScanOrder.START, ScanOrder.END, -1L, 0);
 
     private final NavigableMap<Long, Document> documents = createDocuments(2 * RangeDigester.MAX_RANGE_KEY_COUNT + 99);
     private final AtomicInteger coldReadCount = new AtomicInteger();
@@ -114,7 +114,7 @@ class ResumingReplicasTest {
     @Test
     void samplesManyKeysInOrder() {
         var query =
-                new KeyQuery(0, documents.values().stream().map(Document::key).toList());
+                new KeyQuery(0, documents.values().stream().map(Document::key).toList(), 0);
 
         assertThat(new ResumingReplicas(replicas, TIMEOUT)
                         .sampleKeys(COLD_NODE, query).samples().stream()

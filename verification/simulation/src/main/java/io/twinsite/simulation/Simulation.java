@@ -40,6 +40,11 @@ public final class Simulation {
     /** One seed in this many starts its faults during the first boot. */
     private static final int EARLY_FAULT_PERIOD = 7;
 
+    /** In each period, the seeds from this one have documents that expire. */
+    private static final int FIRST_EXPIRY_SEED = 300;
+
+    private static final int EXPIRY_PERIOD = 500;
+
     private static final double DEGRADATION_TRIAL_PROBABILITY = 0.06;
 
     private final Scheduler scheduler;
@@ -75,6 +80,9 @@ public final class Simulation {
         invariants = new Invariants(cluster);
         cluster.setApplyListener(invariants::onEntriesApplied);
         workload = new Workload(cluster, invariants);
+        if (Math.floorMod(seed, EXPIRY_PERIOD) >= FIRST_EXPIRY_SEED) {
+            workload.enableExpiry();
+        }
         workload.scheduleBurst(profile);
         faults = new FaultInjector(
                 cluster,

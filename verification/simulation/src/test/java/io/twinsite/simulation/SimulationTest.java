@@ -17,7 +17,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
-    private static final int SEED_COUNT = 300;
+    private static final int SEED_COUNT = 360;
 
     /** A seed retains up to 150 MiB, and the one with 48 nodes about 1 GiB, of a heap of 3 GiB. */
     private static final int MAX_THREAD_COUNT = 8;
@@ -55,6 +55,8 @@ class SimulationTest {
                         "store.conflicts_lost",
                         "store.deferred_local_writes",
                         "store.deferred_replicated_writes",
+                        "store.documents_expired",
+                        "expiry.checked_reads",
                         "store.imports",
                         "store.large_writes",
                         "store.locks_expired",

@@ -14,6 +14,12 @@ public record Change(ChangeCursor cursor, Key key, Kind kind, Version version, l
     public enum Kind {
         PUT,
         DELETE,
-        IMPORT
+        IMPORT,
+        /** The document is past its expiry, and keeps its version. Once coalesced, that is a {@link #DELETE}. */
+        EXPIRE;
+
+        public boolean isRemoval() {
+            return this == DELETE || this == EXPIRE;
+        }
     }
 }

@@ -38,6 +38,7 @@ public record ChangeRun(ChangeCursor start, int count, byte[] records) {
     public Change.Kind getKind(int index, ChangeView view) {
         return switch (view.getKind()) {
             case ChangeView.DELETE -> Change.Kind.DELETE;
+            case ChangeView.EXPIRE -> Change.Kind.EXPIRE;
             case ChangeView.IMPORT -> isCoalesced(index, view) ? Change.Kind.PUT : Change.Kind.IMPORT;
             default -> Change.Kind.PUT;
         };

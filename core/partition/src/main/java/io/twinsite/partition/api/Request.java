@@ -1,6 +1,7 @@
 package io.twinsite.partition.api;
 
 import io.twinsite.model.Key;
+import java.util.List;
 import java.util.Objects;
 
 /** A client's operation on one document. Any request may be answered with a {@link Response.Failure}. */
@@ -28,10 +29,54 @@ public sealed interface Request {
      * A write or an import. Answered with {@link Response.Written} when it is applied, which a lock delays.
      *
      * @param replyWhenQueued whether a deferred write is answered with {@link Response.Queued} instead
+     * @param returnsDocument whether a success is answered with {@link Response.Found} instead, as of the write's commit
      */
-    record Write(Key key, Update update, Condition condition, boolean replyWhenQueued) implements Request {
+    record Write(
+            Key key,
+            Update update,
+            Condition condition,
+            boolean replyWhenQueued,
+            Expiry expiry,
+            boolean returnsDocument)
+            implements Request {
+        public Write {
+            expiry = expiry == null ? Expiry.getDefault(update) : expiry;
+        }
+
+        /** A put removes the expiry time, and an update that {@linkplain Update#keepsContent keeps content} keeps it. */
+        public Write(Key key, Update update, Condition condition, boolean replyWhenQueued) {
+            this(key, update, condition, replyWhenQueued, Expiry.getDefault(update), false);
+        }
+
         public Write(Key key, Update update, Condition condition) {
             this(key, update, condition, false);
+        }
+
+        /** Returns an ordinary write that changes only the expiry time of a live document. */
+        public static Write ofTouch(Key key, Expiry expiry, boolean returnsDocument) {
+            return new Write(key, new Update.Edit(List.of(), null), Condition.EXISTS, false, expiry, returnsDocument);
+        }
+
+        public Write withExpiry(Expiry newExpiry) {
+            return new Write(key, update, condition, replyWhenQueued, newExpiry, returnsDocument);
+        }
+
+        public Write withUpdate(Update newUpdate) {
+            return new Write(key, newUpdate, condition, replyWhenQueued, expiry, returnsDocument);
+        }
+
+        public Write withCondition(Condition newCondition) {
+            return new Write(key, update, newCondition, replyWhenQueued, expiry, returnsDocument);
+        }
+
+        /** Returns whether the expiry is that of a write that names none. */
+        public boolean hasDefaultExpiry() {
+            return expiry.equals(Expiry.getDefault(update));
+        }
+
+        /** Returns whether the result is the same for a live document and a tombstone. */
+        public boolean ignoresDocument() {
+            return condition.kind() == Condition.Kind.NONE && !update.keepsContent() && !expiry.preserving();
         }
 
         /** Only a put has EXISTS as its client's condition. Deletes and edits have it by default. */

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
-import io.twinsite.model.Version;
 import io.twinsite.partition.api.BodyScan;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
@@ -37,8 +36,8 @@ public final class BodyTransformer {
         }
     }
 
-    /** {@code jsonPatch} applies to the body of {@code version}. */
-    private record Scan(Request.Write write, Update.Patch patch, Version version, JsonPatch jsonPatch)
+    /** {@code jsonPatch} applies to the body of {@code base}. An expiry removes that body and keeps the version. */
+    private record Scan(Request.Write write, Update.Patch patch, DocumentMetadata base, JsonPatch jsonPatch)
             implements BodyScan {
         @Override
         public boolean runStep() {
@@ -47,11 +46,7 @@ public final class BodyTransformer {
 
         @Override
         public Request.Write getWrite() {
-            return new Request.Write(
-                    write.key(),
-                    new Update.Patch(patch.attributeEdits(), patch.bodyEdits(), this),
-                    write.condition(),
-                    write.replyWhenQueued());
+            return write.withUpdate(new Update.Patch(patch.attributeEdits(), patch.bodyEdits(), this));
         }
     }
 
@@ -99,7 +94,7 @@ public final class BodyTransformer {
         byte[] body = readBody(base);
         return (body == null ? 0 : body.length) + patch.countBodyBytes() <= BodyScan.STEP_BYTES
                 ? null
-                : new Scan(write, patch, base.metadata().version(), new JsonPatch(body, patch.bodyEdits()));
+                : new Scan(write, patch, base.metadata(), new JsonPatch(body, patch.bodyEdits()));
     }
 
     /** Returns whether the evaluation of {@code write} would now parse a large input in one step. */
@@ -117,7 +112,11 @@ public final class BodyTransformer {
     }
 
     private static @Nullable JsonPatch findScannedPatch(Update.Patch patch, DocumentMetadata metadata) {
-        return patch.scan() instanceof Scan scan && scan.version().equals(metadata.version()) ? scan.jsonPatch() : null;
+        return patch.scan() instanceof Scan scan
+                        && scan.base().version().equals(metadata.version())
+                        && scan.base().deleted() == metadata.deleted()
+                ? scan.jsonPatch()
+                : null;
     }
 
     private Result applyPatch(BaseDocument base, Update.Patch patch) throws RequestException {

@@ -36,6 +36,7 @@ public final class DocumentWriter {
     private final RestoreGap restoreGap;
     private final ContentView emptyContent = new ContentView();
     private final MetadataView written = new MetadataView();
+    private final ContentView tombstoneContent = new ContentView();
 
     /** Reading user attributes reads the body too, which consecutive imports of one document must not repeat. */
     private @Nullable AttributeSize lastAttributeSize;
@@ -190,25 +191,45 @@ public final class DocumentWriter {
         return written;
     }
 
-    /** Stores a version from the other site with {@code vector}. Null {@code content} writes a tombstone. */
-    public void writeReplicated(
-            Key key, Metadata current, Version version, VersionVector vector, @Nullable ContentView content) {
-        written.setVersion(version.timestamp(), version.site());
-        written.setVector(vector.east(), vector.west());
-        storeReplicated(key, current, content);
+    /** Stores a version from the other site with {@code vector}. */
+    public void writeReplicated(Key key, Metadata current, Version version, VersionVector vector, ContentView content) {
+        setVersion(version, vector);
+        storeReplicated(key, current, /* isDelete= */ false, content);
     }
 
     /** Like {@link #writeReplicated}, for a write that changes only its own site's vector entry (rule 3). */
-    public void writeSuccessor(Key key, Metadata current, long timestamp, Site site, @Nullable ContentView content) {
+    public void writeSuccessor(Key key, Metadata current, long timestamp, Site site, ContentView content) {
         written.setSuccessorVersion(current, timestamp, site);
-        storeReplicated(key, current, content);
+        storeReplicated(key, current, /* isDelete= */ false, content);
+    }
+
+    /**
+     * Stores a tombstone that is not streamed: the other site's, or that of an expired document, which keeps its
+     * {@code expiryMillis}. Schedules its purge if the version is the other site's (rules 7 and 11).
+     */
+    public void writeTombstone(Key key, Metadata current, Version version, VersionVector vector, long expiryMillis) {
+        storeTombstone(key, current, version, vector, expiryMillis);
+        if (version.site() != state.getContext().getSite()) {
+            new TombstoneRow(key, version).putRow(state, TimeUnit.MILLISECONDS.toNanos(expiryMillis));
+        }
+    }
+
+    private void storeTombstone(Key key, Metadata current, Version version, VersionVector vector, long expiryMillis) {
+        setVersion(version, vector);
+        tombstoneContent.setExpiryMillis(expiryMillis);
+        storeReplicated(key, current, /* isDelete= */ true, tombstoneContent);
+    }
+
+    private void setVersion(Version version, VersionVector vector) {
+        written.setVersion(version.timestamp(), version.site());
+        written.setVector(vector.east(), vector.west());
     }
 
     // The body is copied once, into the entry, with its checksum if it has one.
-    private void storeReplicated(Key key, Metadata current, @Nullable ContentView content) {
+    private void storeReplicated(Key key, Metadata current, boolean isDelete, ContentView content) {
         restoreGap.recordReplicatedWrite(written);
-        completeMetadata(current, content == null, current.localAttributes());
-        state.addReplicatedWrite(key, written, content == null ? emptyContent : content);
+        completeMetadata(current, isDelete, current.localAttributes());
+        state.addReplicatedWrite(key, written, content);
     }
 
     /** Changes the local attributes and the CAS, and nothing that is replicated (rule 6). */
@@ -259,7 +280,7 @@ public final class DocumentWriter {
     public DocumentMetadata removeDocument(Key key, Metadata current) {
         var tombstone = current.toMetadata();
         if (!current.deleted()) {
-            writeReplicated(key, current, current.version(), current.vector(), null);
+            storeTombstone(key, current, current.version(), current.vector(), state.getExpiryMillis(key));
             tombstone = getMetadata(key);
         }
         state.raiseValue(HeaderField.CAS_FLOOR, tombstone.cas());

@@ -100,15 +100,15 @@ public final class LocalWriter {
         }
         long timestamp = selectTimestamp(current, arrivalTimestamp, isInherited);
         if (write.update() instanceof Update.Edit edit) {
-            return applyEdit(key, current, edit, write.condition(), timestamp);
+            return applyEdit(write, current, edit, timestamp);
         }
         return write.update() instanceof Update.Transform transform
-                ? applyTransform(key, current, transform, write.condition(), timestamp)
+                ? applyTransform(write, current, transform, timestamp)
                 : storeWrite(
                         key,
                         current,
                         timestamp,
-                        DocumentWriter.viewContent(createContent(key, write.update())),
+                        DocumentWriter.viewContent(createContent(write, current)),
                         current.localAttributes());
     }
 
@@ -187,8 +187,8 @@ public final class LocalWriter {
         try {
             content = evaluateLoser(write, base, version.timestamp());
         } catch (RequestException exception) {
-            content = RequestContents.createContent(
-                    write.update(), exception.getFailure().message());
+            content =
+                    RequestContents.createContent(write, exception.getFailure().message());
             bodyState = ConflictRecord.BodyState.NOT_EVALUATED;
         }
         conflicts.recordLoss(
@@ -209,7 +209,7 @@ public final class LocalWriter {
                 write.key(),
                 version,
                 ConflictRecord.BodyState.NOT_EVALUATED,
-                RequestContents.createContent(write.update(), failure.message()),
+                RequestContents.createContent(write, failure.message()),
                 ConflictRecord.Reason.NOT_APPLICABLE,
                 current.version(),
                 current.vector());
@@ -300,7 +300,7 @@ public final class LocalWriter {
     private @Nullable Content evaluateLoser(Request.Write write, @Nullable BaseDocument base, long cas)
             throws RequestException {
         if (!write.update().keepsContent()) {
-            return createContent(write.key(), write.update());
+            return createContent(write, documents.getMetadata(write.key()));
         }
         if (base == null) {
             throw new RequestException(
@@ -318,14 +318,20 @@ public final class LocalWriter {
         var edit = write.update() instanceof Update.Transform transform
                 ? transformer.transformBody(base, transform).edit()
                 : (Update.Edit) write.update();
-        return evaluateEdit(write.key(), base, edit, write.condition(), cas).content();
+        return evaluateEdit(write, base, edit, cas).content();
     }
 
     /** Returns the content of a put, or null for a delete. */
-    private @Nullable Content createContent(Key key, Update update) {
-        return update instanceof Update.Put put
-                ? bodyEncoder.encodeContent(key, put.flags(), put.body(), Attributes.EMPTY)
-                : null;
+    private @Nullable Content createContent(Request.Write write, Metadata current) {
+        if (!(write.update() instanceof Update.Put put)) {
+            return null;
+        }
+        var key = write.key();
+        var expiry = write.expiry();
+        boolean keepsExpiry = expiry.preserving() && !current.deleted();
+        return bodyEncoder
+                .encodeContent(key, put.flags(), put.body(), Attributes.EMPTY)
+                .withExpiry(keepsExpiry ? state.getExpiryMillis(key) : expiry.millis());
     }
 
     private Response.Written storeWrite(
@@ -337,23 +343,23 @@ public final class LocalWriter {
     }
 
     private Response applyTransform(
-            Key key, DocumentMetadata current, Update.Transform transform, Condition condition, long timestamp) {
+            Request.Write write, DocumentMetadata current, Update.Transform transform, long timestamp) {
         try {
-            var result = transformer.transformBody(documents.getBase(key, current), transform);
-            return result.addCounters(applyEdit(key, current, result.edit(), condition, timestamp));
+            var result = transformer.transformBody(documents.getBase(write.key(), current), transform);
+            return result.addCounters(applyEdit(write, current, result.edit(), timestamp));
         } catch (RequestException exception) {
             return exception.getFailure();
         }
     }
 
-    private Response applyEdit(
-            Key key, DocumentMetadata current, Update.Edit edit, Condition condition, long timestamp) {
+    private Response applyEdit(Request.Write write, DocumentMetadata current, Update.Edit edit, long timestamp) {
+        var key = write.key();
         long cas = documents.getNextCas(current, timestamp);
         try {
             if (!current.deleted() && edit.needsOnlyMetadata()) {
                 return storeImport(key, current, cas, editLocalAttributes(key, current, edit, cas));
             }
-            var result = evaluateEdit(key, documents.getBase(key, current), edit, condition, cas);
+            var result = evaluateEdit(write, documents.getBase(key, current), edit, cas);
             return result.isImport()
                     ? storeImport(key, current, cas, result.localAttributes())
                     : storeWrite(
@@ -394,8 +400,9 @@ public final class LocalWriter {
         return response;
     }
 
-    private EditResult evaluateEdit(Key key, BaseDocument document, Update.Edit edit, Condition condition, long cas)
+    private EditResult evaluateEdit(Request.Write write, BaseDocument document, Update.Edit edit, long cas)
             throws RequestException {
+        var key = write.key();
         var current = document.metadata();
         if (current.deleted() && edit.needsOnlyMetadata() && !edit.importOnly()) {
             // Creating the document would stream an empty body, and an import must beat no write (rule 6).
@@ -406,11 +413,14 @@ public final class LocalWriter {
                 ? EMPTY_OBJECT
                 : document.content().get();
         byte[] body = edit.body();
+        var expiry = write.expiry();
+        long expiryMillis = expiry.preserving() && !current.deleted() ? base.expiryMillis() : expiry.millis();
         // Only a CAS shows that the client knew the stored body. Without one, an identical body is a new write.
         boolean isImport = !current.deleted()
                 && edit.hasOnlyLocalEdits()
+                && (!expiry.hasTime() || expiryMillis == base.expiryMillis())
                 && (body == null
-                        || (condition.kind() == Condition.Kind.CAS
+                        || (write.condition().kind() == Condition.Kind.CAS
                                 && Arrays.equals(
                                         body,
                                         state.getBodyDecoder()
@@ -432,7 +442,7 @@ public final class LocalWriter {
                 ? new Content(base.flags(), base.encoding(), base.body(), editor.getUserAttributes())
                 : bodyEncoder.encodeContent(
                         key, Objects.requireNonNullElse(edit.flags(), base.flags()), body, editor.getUserAttributes());
-        return new EditResult(content, editor.getLocalAttributes(), isImport);
+        return new EditResult(content.withExpiry(expiryMillis), editor.getLocalAttributes(), isImport);
     }
 
     // A replicated write can take the sum beyond the limit. The document then stays editable, with a limit for each

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
 import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
 import java.util.Locale;
 
@@ -16,7 +17,8 @@ public final class RequestContents {
     private RequestContents() {}
 
     /** Returns the request as JSON, with the user attributes that it sets. {@code error} says why it has no result. */
-    public static Content createContent(Update update, String error) {
+    public static Content createContent(Request.Write write, String error) {
+        Update update = write.update();
         ObjectNode request = JsonNodeFactory.instance.objectNode().put("error", error);
         ArrayNode operations = request.putArray("operations");
         for (AttributeEdit edit : update.listAttributeEdits()) {
@@ -27,6 +29,10 @@ public final class RequestContents {
             }
         }
         addBodyOperations(update, operations);
+        if (!write.hasDefaultExpiry()) {
+            addOperation(operations, write.expiry().preserving() ? "set_initial_expiry" : "set_expiry")
+                    .put("expiry_ms", write.expiry().millis());
+        }
         return new Content(0, Content.RAW, request.toString().getBytes(UTF_8), collectUserAttributes(update));
     }
 

@@ -1,6 +1,7 @@
 package io.twinsite.partition.document;
 
 import io.twinsite.model.AttributeRules;
+import io.twinsite.model.Attributes;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
@@ -9,6 +10,7 @@ import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.AttributePath;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Expiry;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response.Failure;
 import io.twinsite.partition.api.SmallWrite;
@@ -23,6 +25,10 @@ public final class RequestValidator {
     /** Returns null if {@code request} is valid. */
     public static @Nullable Failure validateRequest(Request request) {
         if (request instanceof Request.Write write) {
+            var failure = write.expiry().hasTime() ? validateExpiry(write) : null;
+            if (failure != null) {
+                return failure;
+            }
             if (write.update() instanceof Update.Put put) {
                 return validateBody(put.body());
             }
@@ -43,8 +49,11 @@ public final class RequestValidator {
 
     /** Refuses a write that the other site could not read. Nothing else can bring newer formats into a stream. */
     public static @Nullable Failure validateClusterVersion(Request request, ClusterVersion clusterVersion) {
-        if (clusterVersion.isActive(ClusterVersion.COLLECTIONS) || !(request instanceof Request.Write)) {
+        if (clusterVersion.isActive(ClusterVersion.COLLECTIONS) || !(request instanceof Request.Write write)) {
             return null;
+        }
+        if (write.expiry().hasTime()) {
+            return refuseFeature("expiry", clusterVersion);
         }
         return request.key().getCollection().isDefault() ? null : refuseFeature("collections", clusterVersion);
     }
@@ -84,6 +93,22 @@ public final class RequestValidator {
                 : new Failure(
                         ErrorCode.TOO_LARGE,
                         "body is too large: body_bytes=%d, limit=%d".formatted(body.length, Limits.MAX_BODY_BYTES));
+    }
+
+    private static @Nullable Failure validateExpiry(Request.Write write) {
+        long millis = write.expiry().millis();
+        if (millis < 0 || millis > Expiry.MAX_MILLIS) {
+            return new Failure(
+                    ErrorCode.INVALID,
+                    "expiry must be in [0, limit]: expiry_ms=%d, limit=%d".formatted(millis, Expiry.MAX_MILLIS));
+        }
+        boolean isImport = write.update() instanceof Update.Edit edit
+                && edit.body() == null
+                && !edit.edits().isEmpty()
+                && edit.edits().stream().allMatch(attribute -> Attributes.isLocalName(attribute.path()));
+        return isImport || write.update() instanceof Update.Delete
+                ? new Failure(ErrorCode.INVALID, "an import or a delete cannot set an expiry: expiry_ms=" + millis)
+                : null;
     }
 
     private static @Nullable Failure validateAttributeEdits(List<AttributeEdit> edits) {

@@ -2,6 +2,7 @@ package io.twinsite.partition.feed;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.RecordView;
@@ -72,6 +73,12 @@ public final class ChangeFeed {
     /** Records that the tombstone with {@code changeSequence}, or with some lower sequence, no longer exists. */
     public void recordRemoval(long changeSequence) {
         removedSequence = Math.max(removedSequence, Math.min(changeSequence, log.getLastSequence()));
+    }
+
+    /** {@code document} has content. */
+    public void recordWrite(RecordView document) {
+        var tombstoneKind = document.getExpiryMillis() == Content.NO_EXPIRY ? Change.Kind.DELETE : Change.Kind.EXPIRE;
+        recordChange(document, document.isDeleted() ? tombstoneKind : Change.Kind.PUT);
     }
 
     public void recordChange(RecordView document, Change.Kind kind) {
@@ -248,6 +255,7 @@ public final class ChangeFeed {
             case PUT -> ChangeView.PUT;
             case DELETE -> ChangeView.DELETE;
             case IMPORT -> ChangeView.IMPORT;
+            case EXPIRE -> ChangeView.EXPIRE;
         };
     }
 

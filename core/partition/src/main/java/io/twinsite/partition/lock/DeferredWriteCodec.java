@@ -8,6 +8,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.BodyEdit;
 import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Expiry;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.ReplyAddress;
@@ -25,6 +26,9 @@ final class DeferredWriteCodec {
     private static final int LOCAL_PATCH = 6;
     private static final int LOCAL_INCREMENT = 7;
     private static final int LOCAL_CLEARING_EDIT = 8;
+
+    /** Precedes the code of a write whose expiry is not the default, with the absolute time and whether it preserves. */
+    private static final int EXPIRY = 9;
 
     /** Is never true. It has the form of a lock token, and no release queues a client's write that has one. */
     private static final Condition WRAPPER_CONDITION = Condition.ofCas(Long.MIN_VALUE);
@@ -65,6 +69,11 @@ final class DeferredWriteCodec {
                 replicated.mutation().writeTo(writer);
             }
             case DeferredWrite.Local local -> {
+                if (!local.write().hasDefaultExpiry()) {
+                    writer.writeByte(EXPIRY);
+                    writer.writeVarLong(local.write().expiry().millis());
+                    writer.writeBoolean(local.write().expiry().preserving());
+                }
                 writeUpdate(local, writer);
                 writer.writeByte(
                         CONDITION_KINDS.indexOf(local.write().condition().kind()));
@@ -96,6 +105,11 @@ final class DeferredWriteCodec {
         if (code == REPLICATED) {
             return new DeferredWrite.Replicated(Mutation.readFrom(reader));
         }
+        Expiry expiry = null;
+        if (code == EXPIRY) {
+            expiry = new Expiry(reader.readVarLong(), /* relative= */ false, reader.readBoolean());
+            code = reader.readByte();
+        }
         Update update = switch (code) {
             case LOCAL_PUT -> new Update.Put(reader.readInt(), reader.readBytes());
             case LOCAL_DELETE -> new Update.Delete();
@@ -110,8 +124,9 @@ final class DeferredWriteCodec {
         var condition = new Condition(readCode(reader, CONDITION_KINDS), reader.readVarLong());
         long arrivalTimestamp = reader.readLong();
         var replyAddress = reader.hasRemaining() ? new ReplyAddress(reader.readVarInt(), reader.readLong()) : null;
+        var write = new Request.Write(key, update, condition);
         return new DeferredWrite.Local(
-                new Request.Write(key, update, condition), arrivalTimestamp, replyAddress, chargedBytes);
+                expiry == null ? write : write.withExpiry(expiry), arrivalTimestamp, replyAddress, chargedBytes);
     }
 
     private static void writeUpdate(DeferredWrite.Local local, ByteWriter writer) {

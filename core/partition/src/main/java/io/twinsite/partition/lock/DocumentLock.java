@@ -10,7 +10,6 @@ import io.twinsite.model.Version;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
-import io.twinsite.partition.api.Update;
 import io.twinsite.partition.conflict.LoserBases;
 import io.twinsite.partition.document.Failures;
 import io.twinsite.partition.document.LocalWriter;
@@ -175,7 +174,7 @@ final class DocumentLock {
     }
 
     /** Applies the holder's write ahead of the queue and releases the lock. A failed write keeps the lock. */
-    Response applyHolderWrite(Update update) {
+    Response applyHolderWrite(Request.Write write) {
         var before = services.documents().getMetadata(key);
         long timestampFloor = Math.max(services.documents().getTimestampFloor(before), lockRecord.reservedTimestamp);
         long arrivalTimestamp = services.documents()
@@ -183,8 +182,9 @@ final class DocumentLock {
         long timestamp = Math.max(arrivalTimestamp, timestampFloor + 1) + lockRecord.getQueueLength();
         Consumer<Version> contentRetainer = queue.mayHoldEdit() ? loserBases.readLockedContent(before) : _ -> {};
         // For rule 6, the token counts as a CAS.
-        var condition = update.keepsContent() && !before.deleted() ? Condition.ofCas(before.cas()) : Condition.NONE;
-        var response = services.localWriter().applyWrite(new Request.Write(key, update, condition), timestamp);
+        var condition =
+                write.update().keepsContent() && !before.deleted() ? Condition.ofCas(before.cas()) : Condition.NONE;
+        var response = services.localWriter().applyWrite(write.withCondition(condition), timestamp);
         Response outcome = response instanceof Response.Counted counted ? counted.written() : response;
         if (outcome instanceof Response.Written written) {
             // An import leaves the version unchanged, and beats no write.
@@ -392,6 +392,8 @@ final class DocumentLock {
     }
 
     private Response grantLock(Request.Lock request) {
+        // Otherwise a chain of locks could keep the document beyond its expiry for ever.
+        services.expirer().expireIfDue(key);
         var metadata = services.documents().getMetadata(key);
         var failure = checkGrant(request, metadata);
         if (failure != null) {

@@ -66,6 +66,12 @@ public final class LockManager {
                         "the document's queued writes are landing; retry: queued_write_count=" + queueLength);
     }
 
+    /** Returns whether only uncommitted effects make the document locked or give it a queue. */
+    public boolean isBlockPending(Key key) {
+        var lockRecord = findCommittedRecord(key);
+        return isBlocked(key) && (lockRecord == null || (!lockRecord.isLocked() && lockRecord.getQueueLength() == 0));
+    }
+
     public boolean isLockQueued(Key key) {
         var lock = locks.get(key);
         return lock != null && lock.isLockQueued();
@@ -96,7 +102,9 @@ public final class LockManager {
 
     /** Returns whether {@link #submitWrite} would now read a record. */
     public boolean needsRead(Request.Write write) {
-        return isBlocked(write.key()) || services.localWriter().needsRead(write);
+        return isBlocked(write.key())
+                || services.localWriter().needsRead(write)
+                || (!write.ignoresDocument() && services.expirer().isDue(write.key()));
     }
 
     public void submitWrite(Request.Write write, Consumer<Response> callback) {
@@ -105,9 +113,12 @@ public final class LockManager {
             replies.sendResult(
                     callback,
                     lock != null && lock.isHeldBy(write.condition().cas())
-                            ? lock.applyHolderWrite(write.update())
+                            ? lock.applyHolderWrite(write)
                             : Failures.ofStaleToken(write.key()));
         } else if (lock == null) {
+            if (!write.ignoresDocument()) {
+                services.expirer().expireIfDue(write.key());
+            }
             replies.sendResult(
                     callback,
                     services.localWriter()
@@ -124,6 +135,9 @@ public final class LockManager {
         if (refusal != null) {
             callback.accept(refusal);
             return;
+        }
+        if (lock == null) {
+            services.expirer().expireIfDue(key);
         }
         var failure = findLockFailure(lock, request);
         if (failure != null) {

@@ -5,6 +5,7 @@ import io.twinsite.partition.conflict.WinnerStore;
 import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.document.LocalWriter;
 import io.twinsite.partition.document.PartitionClock;
+import io.twinsite.partition.expiry.DocumentExpirer;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
 import java.util.function.Consumer;
@@ -20,6 +21,7 @@ public record LockServices(
         PartitionClock partitionClock,
         DocumentWriter documents,
         LocalWriter localWriter,
+        DocumentExpirer expirer,
         DamageCheck damageCheck,
         WinnerStore winners,
         Consumer<Mutation> mutationResolver) {}

@@ -40,13 +40,14 @@ public final class QueueSalvage {
         Content content;
         if (write.update() instanceof Update.Put put && write.condition().equals(Condition.NONE)) {
             kind = Mutation.Kind.PUT;
-            content = Content.ofRaw(put.flags(), put.body());
+            content = Content.ofRaw(put.flags(), put.body())
+                    .withExpiry(write.expiry().millis());
         } else if (local.isDelete() && write.condition().kind() != Condition.Kind.CAS) {
             kind = Mutation.Kind.DELETE;
             content = Content.EMPTY;
         } else {
             kind = Mutation.Kind.DISCARDED;
-            content = RequestContents.createContent(write.update(), "a recovery discarded the write's queue");
+            content = RequestContents.createContent(write, "a recovery discarded the write's queue");
         }
         var version = new Version(local.arrivalTimestamp(), site);
         return new Mutation(

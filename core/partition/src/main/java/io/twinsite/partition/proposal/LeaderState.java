@@ -62,6 +62,8 @@ public final class LeaderState {
     private boolean isProposalSuspended;
     private boolean isDeferredProposalQueued;
     private boolean isClosed;
+    private boolean mayHaveExpiries;
+    private Runnable firstExpiryAction = () -> {};
 
     public LeaderState(AppliedState committed, ReplicatedLog log) {
         this.committed = committed;
@@ -157,6 +159,28 @@ public final class LeaderState {
     /** Like {@link #getContent}, but returns null if the content is lost. */
     public @Nullable Content findContent(Key key) {
         return committed.getLostDocuments().readContent(() -> getContent(key));
+    }
+
+    /** Returns the newest expiry time of a live document, or {@link Content#NO_EXPIRY}. Reads no record. */
+    public long getExpiryMillis(Key key) {
+        return mayHaveExpiries ? overlay.getExpiryMillis(key) : Content.NO_EXPIRY;
+    }
+
+    /** Returns false only if no document has had an expiry time during this leadership. */
+    public boolean mayHaveExpiries() {
+        return mayHaveExpiries;
+    }
+
+    /** Runs {@code action} once {@link #mayHaveExpiries} becomes true. */
+    public void runOnFirstExpiry(Runnable action) {
+        firstExpiryAction = action;
+    }
+
+    /** Notices the expiry times that no entry of this leadership has stored: those of earlier ones, and of repairs. */
+    public void detectStoredExpiries() {
+        if (!mayHaveExpiries && committed.getStorage().getDocuments().countExpiringDocuments() > 0) {
+            recordFirstExpiry();
+        }
     }
 
     public byte @Nullable [] getRecord(Table table, byte[] key) {
@@ -415,12 +439,20 @@ public final class LeaderState {
     private void addDocumentEffect(DocumentEffect effect, Key key, Metadata metadata, @Nullable ContentView content) {
         if (content != null) {
             effectListener.onContent(content);
+            if (!mayHaveExpiries && content.getExpiryMillis() != Content.NO_EXPIRY) {
+                recordFirstExpiry();
+            }
         }
         var entry = getOrOpenEntry();
         int offset = entry.getEffects().getSize();
         EntryCodec.writeDocumentEffect(effect, committed.getPartition(), key, metadata, content, entry.getEffects());
         chargeEffect(entry, offset);
         overlay.addDocumentEffect(effect, key, metadata, entry, offset);
+    }
+
+    private void recordFirstExpiry() {
+        mayHaveExpiries = true;
+        firstExpiryAction.run();
     }
 
     private void chargeEffect(PendingEntry entry, int offset) {

@@ -95,6 +95,14 @@ final class Overlay {
         return documents.getViewedRecord().getContent();
     }
 
+    long getExpiryMillis(Key key) {
+        if (!hasPendingContent(key)) {
+            return storage.getDocuments().getExpiryMillis(key);
+        }
+        var record = documents.getViewedRecord();
+        return record.isDeleted() ? Content.NO_EXPIRY : record.getExpiryMillis();
+    }
+
     Content getContent(Key key) {
         var pendingContent = findPendingContent(key);
         if (pendingContent != null) {

@@ -78,13 +78,18 @@ public final class Replies {
     /** Answers a request that was evaluated on arrival. A failure appended nothing, so it needs a read-index. */
     public void sendResult(Consumer<Response> callback, Response response) {
         if (response instanceof Failure) {
-            var reply = new ConfirmedReply(callback, response);
-            state.addCommitListener(reply);
-            confirmLeadership(reply::completeEvent);
+            sendConfirmed(callback, response);
         } else {
             state.addActiveRequests(1);
             addReply(new CommitReply(callback, response, state));
         }
+    }
+
+    /** Answers a request that has read the newest state, and may be repeated. */
+    public void sendConfirmed(Consumer<Response> callback, Response response) {
+        var reply = new ConfirmedReply(callback, response);
+        state.addCommitListener(reply);
+        confirmLeadership(reply::completeEvent);
     }
 
     /** Answers a request whose effects are in the open entry. */

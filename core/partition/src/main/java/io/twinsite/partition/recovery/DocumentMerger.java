@@ -57,7 +57,9 @@ public final class DocumentMerger {
         var vector = new VersionVector(
                 Math.max(current.vector().east(), entry.vector().east()),
                 Math.max(current.vector().west(), entry.vector().west()));
-        if (entry.version().isNewerThan(current.version()) || isReissuedVersion(entry, current)) {
+        if (entry.version().isNewerThan(current.version())
+                || isReissuedVersion(entry, current)
+                || isExpiredCopy(entry, current)) {
             if (merge.isPeerStreamReplaced()
                     && entry.version().isNewerThan(current.version())
                     && !isOwnSuccessor(entry, current)) {
@@ -134,13 +136,21 @@ public final class DocumentMerger {
         return precedesPeerScan && wasPurged(write, current);
     }
 
-    /** Returns whether {@code entry} holds exactly the document's present version and content. */
+    /** Returns whether {@code entry} holds the document's present version, from the same write. */
     public boolean isIdentical(Mutation entry, DocumentMetadata current) {
-        if (!entry.version().equals(current.version()) || entry.kind().isTombstone() != current.deleted()) {
+        if (!entry.version().equals(current.version())) {
             return false;
         }
         Content content = state.findContent(entry.key());
-        return content != null && state.getBodyDecoder().isSameContent(entry.content(), content);
+        return content != null && isSameWrite(entry, current.deleted(), content);
+    }
+
+    /** Compares {@code entry} with another copy of its version. Only one of them may have expired (rule 11). */
+    public boolean isSameWrite(Mutation entry, boolean isDeleted, Content content) {
+        return entry.kind().isTombstone() == isDeleted
+                ? isDeleted || state.getBodyDecoder().isSameContent(entry.content(), content)
+                : content.hasExpiry()
+                        && content.expiryMillis() == entry.content().expiryMillis();
     }
 
     // The lost history may have held the conflict record of any write that the vector covers, even one from the future.
@@ -178,6 +188,11 @@ public final class DocumentMerger {
     // A write that this site has forgotten followed its earlier ones that the restored history retains.
     private boolean isOwnSuccessor(Mutation entry, DocumentMetadata current) {
         return entry.version().site() == state.getContext().getSite() && merge.isRetainedVersion(current.version());
+    }
+
+    // The sender may have forgotten the marker of an early expiry.
+    private boolean isExpiredCopy(Mutation entry, DocumentMetadata current) {
+        return entry.kind().isTombstone() && !current.deleted() && isIdentical(entry, current);
     }
 
     // A site that forgot a write can give its version to another. The other site keeps the first, and logs the second.

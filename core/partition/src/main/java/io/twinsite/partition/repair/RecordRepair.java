@@ -80,6 +80,7 @@ public final class RecordRepair implements LostDocuments.Loss {
             earlyCopy = null;
             inspectPosition();
         }
+        restoreTombstoneContent();
         if (damaged == null) {
             records.onRepairEnded(position);
         }
@@ -212,6 +213,7 @@ public final class RecordRepair implements LostDocuments.Loss {
         DocumentMetadata metadata = damaged == null ? null : damaged.metadata();
         if (metadata != null
                 && Objects.equals(copyKey, key)
+                && !metadata.deleted()
                 && metadata.version().equals(version)) {
             var copy = new Document(copyKey, metadata, content);
             new RawCopies(storage).recordCopy(copy);
@@ -282,6 +284,16 @@ public final class RecordRepair implements LostDocuments.Loss {
             DocumentMetadata partial = target.partialMetadata();
             documents.putMetadata(key, partial == null ? metadata : partial.withAttributesOf(metadata));
             markStored();
+        }
+    }
+
+    // A copy of the version would be the body of an expired document. Its tombstone then reads as that of a delete.
+    private void restoreTombstoneContent() {
+        DocumentMetadata metadata = damaged == null ? null : damaged.metadata();
+        if (key != null && metadata != null && metadata.deleted()) {
+            documents.putDocument(new Document(key, metadata, Content.EMPTY));
+            markStored();
+            inspectPosition();
         }
     }
 

@@ -108,7 +108,7 @@ public final class ReplicaRecords {
 
     /**
      * Returns the content of exactly {@code version}, or null if this replica has no intact copy. A replica that waits
-     * for a snapshot supplies its records too.
+     * for a snapshot supplies its records too. An expired tombstone has the version, but not its content.
      *
      * @param decodesBody true for the other site, which may lack the body's dictionary
      */
@@ -117,7 +117,8 @@ public final class ReplicaRecords {
             if (Objects.equals(key, document.key())
                     && document.metadata() != null
                     && document.metadata().version().equals(version)
-                    && document.content() != null) {
+                    && document.content() != null
+                    && !(document.metadata().deleted() && document.content().hasExpiry())) {
                 return decodesBody ? decodeIfPossible(document.content()) : document.content();
             }
         }

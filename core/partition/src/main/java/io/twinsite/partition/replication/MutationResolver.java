@@ -16,6 +16,7 @@ import io.twinsite.partition.backlog.MissingBodies;
 import io.twinsite.partition.conflict.ConflictWriter;
 import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.document.PartitionClock;
+import io.twinsite.partition.expiry.DocumentExpirer;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.recovery.DisplacedVersions;
 import io.twinsite.partition.recovery.DocumentMerger;
@@ -68,6 +69,8 @@ public final class MutationResolver {
             if (!merge.isRebuilding()) {
                 new VectorExchange(state, documents).handleEntry(mutation, current);
             }
+        } else if (mutation.kind() == Mutation.Kind.EXPIRY) {
+            new DocumentExpirer(state, documents).applyMarker(mutation);
         } else if (merge.isCopying()) {
             merger.copyDocument(mutation, current);
         } else if (mutation.kind() == Mutation.Kind.PURGE) {
@@ -171,9 +174,12 @@ public final class MutationResolver {
         if (!clock.observeTimestamp(entry.getTimestamp())) {
             state.getContext().countEvent(StoreCounter.FUTURE_TIMESTAMPS);
         }
-        boolean isTombstone = entry.getKind().isTombstone();
-        var content = isTombstone ? null : entry.getContent();
-        if (mergedVector == null) {
+        var content = entry.getContent();
+        if (entry.getKind().isTombstone()) {
+            var version = entry.getVersion();
+            var vector = mergedVector == null ? current.vector().withVersion(version) : mergedVector;
+            documents.writeTombstone(key, current, version, vector, content.getExpiryMillis());
+        } else if (mergedVector == null) {
             documents.writeSuccessor(key, current, entry.getTimestamp(), entry.getSite(), content);
         } else {
             documents.writeReplicated(key, current, entry.getVersion(), mergedVector, content);
@@ -182,9 +188,6 @@ public final class MutationResolver {
         if (entry.getKind() == Mutation.Kind.MERGE_LOST) {
             // Keeping an older version would answer reads with stale data.
             state.addEffect(DocumentEffect.CONTENT_LOSS, key, documents.getMetadata(key));
-        }
-        if (isTombstone && entry.getSite() != state.getContext().getSite()) {
-            TombstonePurger.indexTombstone(state, key, entry.getVersion());
         }
     }
 
@@ -219,8 +222,7 @@ public final class MutationResolver {
         if (write.kind().isBodyOmitted() || conflict.bodyState() != BodyState.PRESENT) {
             return isAheadOfClock(write);
         }
-        return conflict.loserDeleted() != write.kind().isTombstone()
-                || !state.getBodyDecoder().isSameContent(conflict.loserContent(), write.content());
+        return !merger.isSameWrite(write, conflict.loserDeleted(), conflict.loserContent());
     }
 
     // Without bodies to compare, an equal version means a replay of the same write, unless it has counted upward.

@@ -1,12 +1,9 @@
 package io.twinsite.partition.replication;
 
-import io.twinsite.model.ByteReader;
-import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
-import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
-import io.twinsite.model.Version;
 import io.twinsite.partition.document.DocumentWriter;
+import io.twinsite.partition.document.TombstoneRow;
 import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
@@ -44,14 +41,6 @@ public final class TombstonePurger {
         this.task = new BatchTask(state, this::purgeBatch);
     }
 
-    /** Schedules the purge of a received tombstone. The row of one that is overwritten stays until it is due. */
-    static void indexTombstone(LeaderState state, Key key, Version version) {
-        var writer = new ByteWriter();
-        version.writeTo(writer);
-        key.writeTo(writer);
-        state.putRecord(Table.RECEIVED_TOMBSTONES, writer.toByteArray(), NO_BYTES);
-    }
-
     public void purgeExpiredTombstones() {
         task.start();
     }
@@ -76,7 +65,7 @@ public final class TombstonePurger {
         }
         for (var row : rows) {
             queue.consumeBudget(row.key().length);
-            if (!tryPurgeTombstone(row.key())) {
+            if (!tryPurgeTombstone(row)) {
                 cursor = row.key();
                 return true;
             }
@@ -89,17 +78,15 @@ public final class TombstonePurger {
     private void loadTombstones(List<TableRecord> rows) {
         var table = state.getCommitted().getStorage().getDocuments();
         for (var row : rows) {
-            var reader = new ByteReader(row.key());
-            var _ = Version.readFrom(reader);
-            loads.loadDocument(table, Key.readFrom(reader), /* includesContent= */ false);
+            loads.loadDocument(table, TombstoneRow.decodeRow(row).key(), /* includesContent= */ false);
         }
     }
 
     /** Returns false while the document is being loaded. The row may have become due after its batch's loads began. */
-    private boolean tryPurgeTombstone(byte[] rowKey) {
-        var reader = new ByteReader(rowKey);
-        var version = Version.readFrom(reader);
-        var key = Key.readFrom(reader);
+    private boolean tryPurgeTombstone(TableRecord row) {
+        var tombstone = TombstoneRow.decodeRow(row);
+        var version = tombstone.version();
+        var key = tombstone.key();
         var current = loads.tryRead(state.getContext().getStorage(), () -> documents.getMetadata(key));
         if (current == null) {
             return false;
@@ -111,7 +98,7 @@ public final class TombstonePurger {
             documents.removeTombstone(key, current);
             state.appendMutation(Mutation.Kind.PURGE, key, version, current.vector(), Content.EMPTY);
         }
-        state.deleteRecord(Table.RECEIVED_TOMBSTONES, rowKey);
+        state.deleteRecord(Table.RECEIVED_TOMBSTONES, row.key());
         return true;
     }
 }

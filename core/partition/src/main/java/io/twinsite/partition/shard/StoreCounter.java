@@ -15,6 +15,7 @@ public enum StoreCounter {
     LOCKS_EXPIRED,
     DEFERRED_LOCAL_WRITES,
     DEFERRED_REPLICATED_WRITES,
+    DOCUMENTS_EXPIRED,
     TOMBSTONES_PURGED,
     /** Replaced bodies removed from a backlog that exceeded its disk budget. */
     BODIES_DISCARDED,

@@ -229,7 +229,7 @@ public final class AppliedState {
         }
         currentRecord = unstoredRecord;
         unstoredRecord = record;
-        changeFeed.recordChange(record, record.isDeleted() ? Change.Kind.DELETE : Change.Kind.PUT);
+        changeFeed.recordWrite(record);
         if (effect == DocumentEffect.LOCAL_WRITE && reader.getSequence() > loadedSequence) {
             storage.getMutationLog().appendWrite(reader.getSequence(), record, reader.getCreatedMillis());
         }

@@ -16,7 +16,7 @@ public enum Table {
     LOCKS(3),
     /** Document key and queue position to deferred write. */
     QUEUES(4),
-    /** Timestamp and key of each tombstone received from the other site, without a value. */
+    /** Start of the retention and key of each tombstone of the other site's version, to that version if it differs. */
     RECEIVED_TOMBSTONES(5),
     /** Dictionary ID to compression dictionary, one record that lists the IDs, and the markers of repaired raw bodies. */
     DICTIONARIES(6),

@@ -74,6 +74,9 @@ final class WireFormat {
     private WireFormat() {}
 
     static boolean hasContent(Mutation.Kind kind) {
-        return !kind.isBodyOmitted() && !kind.isTombstone() && kind != Mutation.Kind.PURGE;
+        return !kind.isBodyOmitted()
+                && !kind.isTombstone()
+                && kind != Mutation.Kind.PURGE
+                && kind != Mutation.Kind.EXPIRY;
     }
 }

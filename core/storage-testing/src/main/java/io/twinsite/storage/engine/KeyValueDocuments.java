@@ -1,7 +1,5 @@
 package io.twinsite.storage.engine;
 
-import java.util.stream.Stream;
-import io.twinsite.storage.ExpiredKeys;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
@@ -11,6 +9,7 @@ import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.storage.DocumentPage;
+import io.twinsite.storage.ExpiredKeys;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeySpace;
@@ -18,6 +17,7 @@ import io.twinsite.storage.keyvalue.KeyValueReader;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps documents in the key-value store itself, metadata apart from content, keyed by scan position and key. */
@@ -87,7 +87,9 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
     @Override
     public long getExpiryMillis(Key key) {
         DocumentMetadata metadata = getMetadata(key);
-        return metadata == null || metadata.deleted() ? Content.NO_EXPIRY : readContent(key).expiryMillis();
+        return metadata == null || metadata.deleted()
+                ? Content.NO_EXPIRY
+                : readContent(key).expiryMillis();
     }
 
     @Override
@@ -102,7 +104,8 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
                 .map(Document::key)
                 .limit(maxCount)
                 .toList();
-        return new ExpiredKeys(keys, keys.size() < maxCount ? ExpiredKeys.START : ScanOrder.getPosition(keys.getLast()) + 1);
+        return new ExpiredKeys(
+                keys, keys.size() < maxCount ? ExpiredKeys.START : ScanOrder.getPosition(keys.getLast()) + 1);
     }
 
     @Override
@@ -169,7 +172,8 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
 
     private Stream<Document> listExpiringDocuments(long fromPosition) {
         return scanDocuments(fromPosition, Integer.MAX_VALUE, Integer.MAX_VALUE).documents().stream()
-                .filter(document -> !document.metadata().deleted() && document.content().expiryMillis() != Content.NO_EXPIRY);
+                .filter(document ->
+                        !document.metadata().deleted() && document.content().expiryMillis() != Content.NO_EXPIRY);
     }
 
     private DocumentPage scanPage(long fromPosition, PageBuilder page, Function<Key, Content> contentReader) {

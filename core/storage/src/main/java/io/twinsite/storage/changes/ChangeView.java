@@ -16,6 +16,7 @@ public final class ChangeView {
     public static final int PUT = 0;
     public static final int DELETE = 1;
     public static final int IMPORT = 2;
+    public static final int EXPIRE = 3;
 
     static final int SITE_SHIFT = 3;
     static final int CAS_FLAG = 1 << 5;

@@ -1,5 +1,6 @@
 package io.twinsite.simulation.check;
 
+import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
@@ -144,14 +145,23 @@ final class CommitHistory implements Invariant {
         CommitHistory origin = firstHistory.isIntact(version.site(), document.key()) ? firstHistory : this;
         Mutation write = origin.findStreamedWrite(document.key(), version);
         if (firstHistory.isIntact(version.site(), document.key())) {
-            return write != null && write.content().equals(document.content());
+            return write != null && hasContent(document, write);
         }
         // A site that went backward can issue a version twice, and a backlog can lack a body.
         return write == null
                 || write.kind().isBodyOmitted()
-                || write.content().equals(document.content())
+                || hasContent(document, write)
                 || !isAfterDisaster()
                 || firstHistory.findStreamedWrite(document.key(), version) != null;
+    }
+
+    private static boolean hasContent(Document document, Mutation write) {
+        boolean isExpired = document.metadata().deleted() && write.content().hasExpiry();
+        // A repaired tombstone has no expiry time.
+        return isExpired
+                ? Set.of(Content.EMPTY, Content.EMPTY.withExpiry(write.content().expiryMillis()))
+                        .contains(document.content())
+                : write.content().equals(document.content());
     }
 
     void recordDisaster(Disaster disaster) {
@@ -250,7 +260,7 @@ final class CommitHistory implements Invariant {
                     "the change feed has a gap",
                     replica,
                     change);
-            if (change.kind() == Change.Kind.DELETE) {
+            if (change.kind().isRemoval()) {
                 positions.lastDeleteSequence = positions.changeSequence;
             }
             getDocument(replica.group().site(), change.key())

@@ -5,6 +5,7 @@ import io.twinsite.model.Document;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.simulation.cluster.GroupId;
+import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,9 +53,21 @@ final class Convergence implements Invariant {
         Violation.checkThat(isCurrent, "P1: the last committed write is gone", id, lastState, String.valueOf(document));
     }
 
+    // A repaired tombstone has no expiry time.
+    private static List<Document> listDocuments(Replica replica) {
+        return replica.listDocuments().stream()
+                .map(document -> document.metadata().deleted()
+                        ? new Document(
+                                document.key(),
+                                document.metadata(),
+                                document.content().withExpiry(Content.NO_EXPIRY))
+                        : document)
+                .toList();
+    }
+
     private List<Document> readIdenticalReplicas(GroupId group) {
         var leader = cluster.findLeader(group).orElseThrow();
-        var documents = leader.listDocuments();
+        var documents = listDocuments(leader);
         var conflicts = leader.listConflicts();
         var status = leader.getQueries().getStatus();
         Violation.checkThat(
@@ -64,7 +77,7 @@ final class Convergence implements Invariant {
                 status);
         for (var replica : Quiescence.listMembers(cluster, leader)) {
             Violation.checkThat(
-                    replica.listDocuments().equals(documents)
+                    listDocuments(replica).equals(documents)
                             && replica.listConflicts().equals(conflicts),
                     "P5: replicas of one site differ",
                     leader,

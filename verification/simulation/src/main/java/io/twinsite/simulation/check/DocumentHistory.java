@@ -22,7 +22,7 @@ final class DocumentHistory {
     /** The document from {@code commitNanos}, when the first replica applied the change, until the next state. */
     record State(long commitNanos, long changeSequence, Change.Kind kind, Version version, long cas) {
         boolean isDeleted() {
-            return kind == Change.Kind.DELETE;
+            return kind.isRemoval();
         }
     }
 
@@ -58,8 +58,21 @@ final class DocumentHistory {
 
     /** Returns the index of the state in which {@code version} was stored, or -1. */
     int findWriteIndex(Version version) {
-        return findLastIndex(
+        int index = findLastIndex(
                 state -> state.kind() != Change.Kind.IMPORT && state.version().equals(version));
+        if (index < 0 || states.get(index).kind() != Change.Kind.EXPIRE) {
+            return index;
+        }
+        // A merge can store a version that has already expired.
+        int putIndex = findLastIndex(
+                state -> state.kind() == Change.Kind.PUT && state.version().equals(version));
+        return putIndex < 0 ? index : putIndex;
+    }
+
+    boolean hasExpired(Version version) {
+        return findLastIndex(state ->
+                        state.kind() == Change.Kind.EXPIRE && state.version().equals(version))
+                >= 0;
     }
 
     /** Returns the index of the last matching state, or -1. */

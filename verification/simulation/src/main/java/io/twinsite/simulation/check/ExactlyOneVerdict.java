@@ -80,7 +80,7 @@ record ExactlyOneVerdict(SimulatedCluster cluster, CommitHistory history) implem
         boolean hasWinner = (isFailedEdit || conflict.winnerVersion().isNewerThan(conflict.loserVersion()))
                 && history.getDocument(site, conflict.key()).findWriteIndex(conflict.winnerVersion()) > 0;
         Violation.checkThat(hasWinner, "P3: a record names no newer, stored winner", conflict);
-        checkWinnerContent(conflict);
+        checkWinnerContent(site, conflict);
         var write = history.findStreamedWrite(conflict.key(), conflict.loserVersion());
         if (conflict.loserVersion().site() == site) {
             Violation.checkThat(write == null, "P3: a write that lost to a lock holder was streamed", conflict);
@@ -109,16 +109,18 @@ record ExactlyOneVerdict(SimulatedCluster cluster, CommitHistory history) implem
                                 : 0);
     }
 
-    private void checkWinnerContent(ConflictRecord conflict) {
+    private void checkWinnerContent(Site site, ConflictRecord conflict) {
         var winner = history.findStreamedWrite(conflict.key(), conflict.winnerVersion());
         if (winner == null) {
             throw new Violation("P3: a record's winner was never streamed", conflict);
         }
         var expectedContent = winner.kind().isTombstone() ? WinnerContent.DELETED : WinnerContent.of(winner.content());
         boolean isRecorded = conflict.winnerContent().state() != WinnerContent.State.NOT_RECORDED;
+        boolean isExpired = conflict.winnerContent().equals(WinnerContent.DELETED)
+                && history.getDocument(site, conflict.key()).hasExpired(conflict.winnerVersion());
         // ConflictFeeds checks that only the records from before cluster version 2 lack the content.
         Violation.checkThat(
-                !isRecorded || conflict.winnerContent().equals(expectedContent),
+                !isRecorded || isExpired || conflict.winnerContent().equals(expectedContent),
                 "P3: a record lacks the winner's body",
                 conflict,
                 winner);

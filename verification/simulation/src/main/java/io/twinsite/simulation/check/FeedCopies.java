@@ -2,7 +2,6 @@ package io.twinsite.simulation.check;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
-import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
@@ -87,8 +86,7 @@ final class FeedCopies implements Invariant {
             return true;
         }
         for (var change : page.changes()) {
-            reader.versions.compute(
-                    change.key(), (_, _) -> change.kind() == Change.Kind.DELETE ? null : change.version());
+            reader.versions.compute(change.key(), (_, _) -> change.kind().isRemoval() ? null : change.version());
         }
         reader.cursor = page.nextCursor();
         return page.hasMore();

@@ -37,6 +37,7 @@ public final class Invariants implements Invariant {
                 new ExactlyOneVerdict(cluster, history),
                 new LockExclusion(cluster.getScheduler(), history),
                 lockDeadline,
+                new ExpiryTimes(cluster, history),
                 new Convergence(cluster, history),
                 new ClockCorrection(cluster, history),
                 new FeedCopies(cluster, history),

@@ -1,7 +1,6 @@
 package io.twinsite.simulation.check;
 
 import io.twinsite.model.Document;
-import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
@@ -145,8 +144,7 @@ final class Linearizability implements Invariant {
                 states);
         var write = (Request.Write) operation.request();
         // The workload's edits of local attributes never change the body.
-        boolean isImport = write.update() instanceof Update.Edit edit
-                && edit.edits().stream().allMatch(AttributeEdit::isLocal);
+        boolean isImport = write.update() instanceof Update.Edit edit && edit.hasOnlyLocalEdits();
         Violation.checkThat(
                 isImport == (states.get(index).kind() == Change.Kind.IMPORT),
                 "rule 6: an import and a write were confused",

@@ -2,7 +2,7 @@ package io.twinsite.simulation.check;
 
 import io.twinsite.partition.api.Change;
 
-/** P2: a document's CAS rises with every change, and its version with every write but no import. */
+/** P2: a document's CAS rises with every change, and its version with every write but no import or expiry. */
 record MonotonicVersions(CommitHistory history) implements Invariant {
     @Override
     public void onQuiescence() {
@@ -18,7 +18,7 @@ record MonotonicVersions(CommitHistory history) implements Invariant {
                 // A site that went backward has forgotten its purge floor, and can write below a purged tombstone.
                 boolean isExempt = !history.isIntactAtBothSites(id.key()) && previous.isDeleted();
                 // A merge removes a restored document whose tombstone was purged, and reports its version as deleted.
-                boolean isRemoval = history.isAfterDisaster()
+                boolean isRemoval = (history.isAfterDisaster() || state.kind() == Change.Kind.EXPIRE)
                         && state.isDeleted()
                         && !previous.isDeleted()
                         && state.version().equals(previous.version());

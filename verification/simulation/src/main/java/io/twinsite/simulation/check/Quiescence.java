@@ -5,9 +5,11 @@ import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedWallClock;
 import io.twinsite.storage.DamagedPartitionException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Tells whether the cluster has finished all its work. Never getting there is a liveness violation. */
@@ -51,7 +53,19 @@ public final class Quiescence {
                 && status.lockCount() + status.deferredCount() + status.missingBodyCount() == 0
                 && status.recoveryState() == RecoveryState.NONE
                 && areStreamsIdle(leader)
-                && listMembers(cluster, leader).stream().allMatch(Replica::isIntact);
+                && listMembers(cluster, leader).stream().allMatch(Replica::isIntact)
+                && !hasImminentExpiry(cluster, leader);
+    }
+
+    // The sites may take the step at different times, within the skew bound of the true time.
+    private static boolean hasImminentExpiry(SimulatedCluster cluster, Replica leader) {
+        long limitNanos =
+                SimulatedWallClock.toTrueWallNanos(cluster.getScheduler().getNowNanos())
+                        + 2 * cluster.getSettings().store().clockSkewBound().toNanos();
+        return leader.listDocuments().stream()
+                .filter(document ->
+                        !document.metadata().deleted() && document.content().hasExpiry())
+                .anyMatch(document -> document.content().expiryMillis() <= TimeUnit.NANOSECONDS.toMillis(limitNanos));
     }
 
     // A stream's status reads its backlog, and the server reports damage there in the same way.

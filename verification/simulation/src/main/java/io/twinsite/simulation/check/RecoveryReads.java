@@ -15,8 +15,10 @@ import io.twinsite.simulation.cluster.SimulatedWallClock;
 import io.twinsite.simulation.workload.Operation;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Rule 10: an emptied site answers from nothing older than what the intact site held at the time of the loss, and a
@@ -29,6 +31,8 @@ final class RecoveryReads implements Invariant {
     private final CommitHistory history;
     private final Map<DocumentId, Long> lastDeleteNanosByDocument = new HashMap<>();
 
+    private final Set<Key> expiringKeys = new HashSet<>();
+
     RecoveryReads(Scheduler scheduler, CommitHistory history) {
         this.scheduler = scheduler;
         this.history = history;
@@ -36,6 +40,9 @@ final class RecoveryReads implements Invariant {
 
     @Override
     public void onRequestSent(Site site, Request request) {
+        if (request instanceof Request.Write write && write.expiry().hasTime()) {
+            expiringKeys.add(request.key());
+        }
         if (request instanceof Request.Write write && write.update() instanceof Update.Delete) {
             lastDeleteNanosByDocument.put(new DocumentId(site, request.key()), scheduler.getNowNanos());
         }
@@ -58,6 +65,7 @@ final class RecoveryReads implements Invariant {
         } else if (reportsAbsence(operation)) {
             Violation.checkThat(
                     states.stream().anyMatch(State::isDeleted)
+                            || expiringKeys.contains(operation.getKey())
                             || mayHoldOwnDelete(operation.site(), operation.getKey()),
                     "rule 10: a site that went backward reported an existing document as absent",
                     operation,

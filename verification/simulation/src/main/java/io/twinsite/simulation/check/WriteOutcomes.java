@@ -8,6 +8,7 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.workload.ExpiryMix;
 import io.twinsite.simulation.workload.Operation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,7 +35,9 @@ final class WriteOutcomes implements Invariant {
 
     @Override
     public void onOperationCompleted(Operation operation) {
-        if (operation.request() instanceof Request.Write write && write.update() instanceof Update.Put put) {
+        if (operation.request() instanceof Request.Write write
+                && write.update() instanceof Update.Put put
+                && ExpiryMix.namesEvenSecond(write)) {
             putsByBody.put(ByteBuffer.wrap(put.body()), operation);
         }
     }
@@ -63,9 +66,10 @@ final class WriteOutcomes implements Invariant {
         });
     }
 
-    // An attribute edit repeats an earlier put's body, and unlike a put it leaves user attributes.
+    // An attribute edit repeats an earlier put's body, and unlike a put it leaves user attributes. A touch leaves an
+    // odd second.
     private static void addOutcome(Map<ByteBuffer, List<Outcome>> outcomesByBody, Content content, Outcome outcome) {
-        if (content.userAttributes().equals(Attributes.EMPTY)) {
+        if (content.userAttributes().equals(Attributes.EMPTY) && !ExpiryMix.isOddSecond(content.expiryMillis())) {
             outcomesByBody
                     .computeIfAbsent(ByteBuffer.wrap(content.body()), _ -> new ArrayList<>())
                     .add(outcome);

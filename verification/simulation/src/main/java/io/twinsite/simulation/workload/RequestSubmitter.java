@@ -26,7 +26,7 @@ final class RequestSubmitter {
     }
 
     private static boolean tryAddSmallWrite(RequestBatch batch, Request.Write write, Consumer<Response> callback) {
-        if (write.replyWhenQueued()) {
+        if (write.replyWhenQueued() || !write.hasDefaultExpiry()) {
             return false;
         }
         if (write.update() instanceof Update.Put(int flags, byte[] body) && body.length <= SmallWrite.MAX_VALUE_BYTES) {

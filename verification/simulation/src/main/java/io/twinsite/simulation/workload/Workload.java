@@ -50,6 +50,7 @@ public final class Workload {
     private boolean isStopped;
     private boolean isBurstSuspended;
     private @Nullable Runnable dueBurst;
+    private @Nullable ExpiryMix expiryMix;
 
     public Workload(SimulatedCluster cluster, OperationListener listener) {
         scheduler = cluster.getScheduler();
@@ -110,6 +111,11 @@ public final class Workload {
             scheduler.scheduleAfter(0, dueBurst);
             dueBurst = null;
         }
+    }
+
+    /** Adds touches, and gives writes expiry times. */
+    public void enableExpiry() {
+        expiryMix = new ExpiryMix(scheduler, scheduler.pickElement(List.of(0.1, 0.5, 0.9)));
     }
 
     /** From now on, the run fails unless each request reaches a leader within the timeout of the SDKs. */
@@ -180,6 +186,10 @@ public final class Workload {
     }
 
     private void startTransaction(SimulatedClient client, Key key) {
+        if (expiryMix != null && scheduler.drawBoolean(expiryMix.probability() / 8)) {
+            client.sendRequest(expiryMix.createTouch(key), _ -> {});
+            return;
+        }
         switch (scheduler.pickElement(transactionCodes)) {
             case 0, 1 -> client.sendRequest(Request.Get.ofContent(key), _ -> {});
             case 2, 3 -> client.sendRequest(new Request.Get(key, true), _ -> {});
@@ -258,7 +268,8 @@ public final class Workload {
     private void sendWrite(SimulatedClient client, Key key, Update update, Condition condition) {
         if (!isStopped) {
             boolean replyWhenQueued = condition.equals(Condition.NONE) && scheduler.drawBoolean(0.3);
-            client.sendRequest(new Request.Write(key, update, condition, replyWhenQueued), _ -> {});
+            var write = new Request.Write(key, update, condition, replyWhenQueued);
+            client.sendRequest(expiryMix == null ? write : expiryMix.addExpiry(write), _ -> {});
         }
     }
 

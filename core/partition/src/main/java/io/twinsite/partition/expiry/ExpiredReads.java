@@ -1,0 +1,33 @@
+package io.twinsite.partition.expiry;
+
+import io.twinsite.model.Document;
+import io.twinsite.model.Key;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.partition.document.Failures;
+import io.twinsite.partition.proposal.LeaderState;
+import io.twinsite.partition.proposal.Replies;
+import java.util.function.Consumer;
+
+/** Answers the reads that find a committed document past its expiry. */
+public record ExpiredReads(LeaderState state, DocumentExpirer expirer, Replies replies) {
+    /**
+     * Answers from the newest state once that has committed, so that no leader with a slower clock can show the document
+     * again. Requires that the document is neither locked nor has a queue.
+     */
+    public void answerRead(Request.Get get, Consumer<Response> callback) {
+        expirer.expireIfDue(get.key());
+        replies.sendConfirmed(callback, readNewestState(get.key(), get.includeBody()));
+    }
+
+    private Response readNewestState(Key key, boolean includesBody) {
+        var metadata = state.getMetadata(key);
+        if (metadata == null) {
+            return Failures.ofNotFound(key);
+        }
+        var stored = state.getContent(key);
+        var content = includesBody ? state.getBodyDecoder().decodeContent(stored) : stored.omitBody();
+        state.getContext().getResourceLimits().addReadBytes(content.getSizeBytes());
+        return new Response.Found(new Document(key, metadata, content), /* locked= */ false, /* queuedWriteCount= */ 0);
+    }
+}

@@ -1,0 +1,170 @@
+package io.twinsite.simulation.check;
+
+import io.twinsite.model.Content;
+import io.twinsite.model.Document;
+import io.twinsite.model.Key;
+import io.twinsite.model.Mutation;
+import io.twinsite.model.Site;
+import io.twinsite.model.Version;
+import io.twinsite.partition.api.Change;
+import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
+import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
+import io.twinsite.simulation.cluster.SimulatedWallClock;
+import io.twinsite.simulation.workload.Operation;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Rule 11: each write stores the expiry time that it names, and its document ends then, neither earlier nor later. */
+final class ExpiryTimes implements Invariant {
+    /** Covers the interval at which {@link #onTimeElapsed} samples the clocks. */
+    private static final long SAMPLING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long RESOLUTION_MILLIS = TimeUnit.SECONDS.toMillis(1);
+
+    private final SimulatedCluster cluster;
+    private final CommitHistory history;
+    private final List<Operation> writes = new ArrayList<>();
+
+    /** Expiry may be late while a node has yet to hear the other site's time. */
+    private final Map<Site, Long> lastUnconfirmedNanos = new EnumMap<>(Site.class);
+
+    ExpiryTimes(SimulatedCluster cluster, CommitHistory history) {
+        this.cluster = cluster;
+        this.history = history;
+    }
+
+    @Override
+    public void onTimeElapsed(long elapsedNanos) {
+        for (Site site : Site.values()) {
+            if (!isTimeConfirmed(site)) {
+                lastUnconfirmedNanos.put(site, cluster.getScheduler().getNowNanos());
+            }
+        }
+    }
+
+    @Override
+    public void onOperationCompleted(Operation operation) {
+        switch (operation.response()) {
+            case Response.Found found
+            when !found.locked() && found.queuedWriteCount() == 0 -> checkVisible(operation, found.document());
+            case Response.LockGranted granted -> checkVisible(operation, granted.document());
+            case Response.Written written when !written.imported() -> writes.add(operation);
+            default -> {}
+        }
+    }
+
+    @Override
+    public void onQuiescence() {
+        history.listDocumentIds().stream()
+                .filter(id -> history.isIntactAtBothSites(id.key()))
+                .forEach(this::checkExpirySteps);
+        writes.stream()
+                .filter(write -> history.isIntactAtBothSites(write.getKey()))
+                .forEach(this::checkStoredTime);
+        writes.clear();
+    }
+
+    private void checkVisible(Operation operation, Document document) {
+        if (document.metadata().deleted()
+                || !document.content().hasExpiry()
+                || hadWrongClock()
+                || !isTimeConfirmed(operation.site())
+                || operation.startNanos() <= lastUnconfirmedNanos.getOrDefault(operation.site(), 0L) + SAMPLING_NANOS) {
+            return;
+        }
+        Violation.checkThat(
+                getEarliestReadingMillis(operation) < document.content().expiryMillis(),
+                "rule 11: a request saw a document after its expiry",
+                operation);
+        cluster.getScheduler().addCoverage("expiry.checked_reads", 1);
+    }
+
+    private void checkExpirySteps(DocumentId id) {
+        // Only an error of both sites' clocks may bring an expiry forward by more than the bound.
+        long errorNanos = Stream.of(Site.values())
+                .mapToLong(this::getMaxOffsetNanos)
+                .min()
+                .orElseThrow();
+        long boundNanos = hadWrongClock()
+                ? 2 * cluster.getSettings().store().clockSkewBound().toNanos()
+                : 0;
+        for (var state : history.getDocument(id.site(), id.key()).getStates()) {
+            if (state.kind() == Change.Kind.EXPIRE) {
+                long expiryMillis = getExpiryMillis(id.key(), state.version());
+                Violation.checkThat(
+                        expiryMillis != Content.NO_EXPIRY
+                                && expiryMillis <= toTrueMillis(state.commitNanos() + errorNanos + boundNanos),
+                        "rule 11: a document expired early",
+                        id,
+                        state,
+                        expiryMillis);
+            }
+        }
+    }
+
+    private void checkStoredTime(Operation operation) {
+        var expiry = ((Request.Write) operation.request()).expiry();
+        var version = ((Response.Written) operation.response()).version();
+        var document = history.getDocument(operation.site(), operation.getKey());
+        var previous = document.getStates().get(document.findWriteIndex(version) - 1);
+        long storedMillis = getExpiryMillis(operation.getKey(), version);
+        boolean isExpected;
+        if (expiry.preserving() && !previous.isDeleted()) {
+            isExpected = storedMillis == getExpiryMillis(operation.getKey(), previous.version());
+        } else if (expiry.relative()) {
+            long startMillis = storedMillis - expiry.millis();
+            isExpected = hadWrongClock()
+                    || (startMillis >= getEarliestReadingMillis(operation)
+                            && startMillis <= toTrueMillis(operation.endNanos()) + RESOLUTION_MILLIS);
+        } else {
+            isExpected = storedMillis == expiry.millis();
+        }
+        Violation.checkThat(isExpected, "rule 11: a write stored another expiry time", operation, storedMillis);
+    }
+
+    private long getExpiryMillis(Key key, Version version) {
+        Mutation write = history.findStreamedWrite(key, version);
+        if (write == null) {
+            throw new Violation("P1: a stored version was never streamed", key, version);
+        }
+        return write.content().expiryMillis();
+    }
+
+    private long getEarliestReadingMillis(Operation operation) {
+        return toTrueMillis(operation.startNanos()
+                - cluster.getSettings().wallClockResolution().toNanos());
+    }
+
+    private boolean hadWrongClock() {
+        return cluster.getNodes().stream().anyMatch(node -> node.getWallClock().getLastErrorNanos() > 0);
+    }
+
+    private long getMaxOffsetNanos(Site site) {
+        return cluster.getNodes(site).stream()
+                .map(SimulatedNode::getWallClock)
+                .mapToLong(SimulatedWallClock::getMaxOffsetNanos)
+                .max()
+                .orElseThrow();
+    }
+
+    private boolean isTimeConfirmed(Site site) {
+        return cluster.getNodes(site).stream().allMatch(node -> node.getProcess() != null)
+                && cluster.getGroups().stream()
+                        .filter(group -> group.site() == site)
+                        .flatMap(group -> cluster.listReplicas(group).stream())
+                        .allMatch(replica -> replica.getShard()
+                                .getStoreContext()
+                                .getSiteTime()
+                                .isConfirmed());
+    }
+
+    private static long toTrueMillis(long schedulerNanos) {
+        return TimeUnit.NANOSECONDS.toMillis(SimulatedWallClock.toTrueWallNanos(schedulerNanos));
+    }
+}
