@@ -15,7 +15,7 @@ EVICTION_INTERVAL_SECONDS = 1
 SYS_PIDFD_OPEN, SYS_PROCESS_MADVISE = 434, 440
 MADV_PAGEOUT = 21
 IOV_MAX = 1024
-SEGMENT_MAPPING_PATTERN = re.compile(r"^(\w+)-(\w+) \S+ 0+ \S+ \d+ +(.*\.segment)$", re.MULTILINE)
+SEGMENT_MAPPING_PATTERN = re.compile(r"^(\w+)-(\w+) \S+ 0+ \S+ \d+ +(.*\.(?:segment|wal))$", re.MULTILINE)
 
 DATA_TO_CACHE_RATIO = 6
 MIN_PAGE_CACHE_BYTES = 512 << 20

@@ -136,6 +136,7 @@ def create_report(run_file: Path, directory: Path, launcher: Path) -> Json:
             "machine_busy_percent": 100 - 100 * increases["idle_ticks"] / increases["total_ticks"],
             "machine_stolen_percent": 100 * increases["stolen_ticks"] / increases["total_ticks"],
             "min_node_data_mb": min(last["data_bytes"] for _, last in pairs) / 1e6,
+            "mean_node_live_mb": run.get("live_bytes", 0) / len(pairs) / 1e6,
             "max_page_cache_mb": max(last["page_cache_bytes"] for _, last in pairs) / 1e6,
             "max_node_anonymous_mb": max(last["anonymous_bytes"] for _, last in pairs) / 1e6,
         },

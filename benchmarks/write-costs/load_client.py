@@ -23,6 +23,12 @@ from node_sampler import get_next_sample_time
 BENCH_START_SECONDS = 8
 SERVING_TIMEOUT_SECONDS = 300
 SCRAPE_TIMEOUT_SECONDS = 120
+# With uniform keys, the garbage reaches its limit after about one write per document.
+AGING_WRITES_PER_DOCUMENT = 2.5
+AGING_CONCURRENCY = 2048
+FIRST_AGING_SECONDS = 15
+# Bounds the size of the history that bench records.
+MAX_AGING_SECONDS = 120
 ZIPF_EXPONENTS = {"uniform": "0", "zipf": "0.99"}
 CHECK_START_LINE = "Waiting for the sites to converge."
 HISTOGRAM_PATTERN = re.compile(r"^twinsite_(\w+)_seconds_(bucket|sum)\{(.*)\} (\S+)$", re.MULTILINE)
@@ -60,10 +66,10 @@ def create_bench_command(options: Namespace, cluster_directory: Path) -> list[st
     ]
 
 
-def preload_documents(options: Namespace, cluster_directory: Path) -> None:
+def run_unchecked_bench(options: Namespace, cluster_directory: Path, *arguments: str) -> None:
     """Ends `bench` where it would start to read every document back."""
-    command = [*create_bench_command(options, cluster_directory), "--rate=10", "--warmup=0s", "--duration=1s"]
-    with subprocess.Popen([*command, "--no-importers"], stderr=subprocess.PIPE, text=True) as bench:
+    command = [*create_bench_command(options, cluster_directory), "--warmup=0s", *arguments]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as bench:
         try:
             for line in bench.stderr or []:
                 if line.startswith(CHECK_START_LINE):
@@ -71,7 +77,31 @@ def preload_documents(options: Namespace, cluster_directory: Path) -> None:
                 print(line, end="", file=sys.stderr)
         finally:
             bench.terminate()
-    raise SystemExit(f"the preload failed: exit_code={bench.returncode}")
+    raise SystemExit(f"bench failed: arguments={arguments}, exit_code={bench.returncode}")
+
+
+def preload_documents(options: Namespace, cluster_directory: Path) -> None:
+    run_unchecked_bench(options, cluster_directory, "--rate=10", "--duration=1s", "--no-importers")
+
+
+def age_documents(options: Namespace, cluster_directory: Path, *arguments: str) -> None:
+    """Writes at saturation until cleaning is steady. Each run's duration follows from the previous one's rate."""
+    cluster = read_cluster(cluster_directory)
+    write_count = sum_metric(cluster, "store_local_writes_total")
+    end_write_count = write_count + options.aging * sum_metric(cluster, "documents") / 2
+    duration_seconds = FIRST_AGING_SECONDS
+    while write_count < end_write_count:
+        run_unchecked_bench(
+            options,
+            cluster_directory,
+            *("--skip-preload", "--import-delay=0s", f"--concurrency={AGING_CONCURRENCY}"),
+            *(f"--duration={duration_seconds}s", *arguments),
+        )
+        previous_write_count, write_count = write_count, sum_metric(cluster, "store_local_writes_total")
+        rate = max(1, (write_count - previous_write_count) // duration_seconds)
+        remaining_count = max(0, round(end_write_count - write_count))
+        print(f"Aging: writes_per_second={rate}, remaining_write_count={remaining_count}", file=sys.stderr)
+        duration_seconds = min(MAX_AGING_SECONDS, FIRST_AGING_SECONDS // 2 + remaining_count // rate)
 
 
 def fetch_metrics(cluster: Cluster, node: Node) -> str:
@@ -81,6 +111,12 @@ def fetch_metrics(cluster: Cluster, node: Node) -> str:
     opener.addheaders = [("Authorization", f"Basic {credentials}")]
     with opener.open(f"{node.http_url}/metrics", timeout=SCRAPE_TIMEOUT_SECONDS) as response:
         return str(response.read().decode())
+
+
+def sum_metric(cluster: Cluster, name: str) -> int:
+    """Returns the sum over all nodes; 0 if the release lacks the metric."""
+    pattern = re.compile(rf"^twinsite_{name}\{{.*\}} (\d\S*)$", re.MULTILINE)
+    return sum(int(float(value)) for node in cluster.nodes for value in pattern.findall(fetch_metrics(cluster, node)))
 
 
 def scrape_histograms(cluster: Cluster) -> Counter[str]:
@@ -137,4 +173,5 @@ def observe_period(cluster: Cluster, start_time: int, end_time: int) -> dict[str
         "node_count": len(cluster.nodes),
         "floor_millis": floor_millis,
         "histograms": histograms,
+        "live_bytes": sum_metric(cluster, "engine_live_bytes"),
     }

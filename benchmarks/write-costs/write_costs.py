@@ -10,7 +10,14 @@ from pathlib import Path
 
 from cluster_roles import prepare_cluster, run_local, run_node
 from cost_report import report_runs
-from load_client import ZIPF_EXPONENTS, preload_documents, run_load, wait_until_serving
+from load_client import (
+    AGING_WRITES_PER_DOCUMENT,
+    ZIPF_EXPONENTS,
+    age_documents,
+    preload_documents,
+    run_load,
+    wait_until_serving,
+)
 from node_sampler import SAMPLE_INTERVAL_SECONDS
 
 DEFAULT_LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "twinsite"
@@ -66,6 +73,7 @@ def add_remote_client_options(parser: ArgumentParser) -> None:
 def run_preload(options: Namespace) -> bool:
     wait_until_serving(options.launcher, options.cluster)
     preload_documents(options, options.cluster)
+    age_documents(options, options.cluster, "--zipf=0")
     return True
 
 
@@ -125,7 +133,9 @@ def create_parser() -> ArgumentParser:
     node.add_argument("--set", type=parse_setting, action="append", default=[], metavar="KEY=VALUE", help="tuning key")
     add_repeated_option(node, "--jvm-option", "the node's JVM")
 
-    add_remote_client_options(add_command("preload", run_preload, "write every document once"))
+    preload = add_command("preload", run_preload, "write every document, and then more until cleaning is steady")
+    add_remote_client_options(preload)
+    preload.add_argument("--aging", type=float, default=AGING_WRITES_PER_DOCUMENT, help="writes per document")
 
     client = add_command("client", run_client, "apply one load to the preloaded documents, and probe the floor")
     add_remote_client_options(client)

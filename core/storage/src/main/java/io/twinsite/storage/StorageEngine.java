@@ -8,6 +8,11 @@ public interface StorageEngine extends AutoCloseable {
     /** Returns the approximate size of the engine's files. */
     long getDiskBytes();
 
+    /** Returns the size of the document records that the index refers to. */
+    default long getLiveBytes() {
+        return 0;
+    }
+
     /** Returns about the size of the applied changes that the running and the next flushes have yet to make durable. */
     default long getUnflushedBytes() {
         return 0;

@@ -52,6 +52,7 @@ public final class StatusRoutes {
         registry.register((MultiCollector)
                 () -> NodeMetrics.createSnapshots(collector.createLocalReport(), health.measureLocalHealth()));
         registry.register((MultiCollector) () -> LatencyMetrics.createSnapshots(services));
+        registry.register((MultiCollector) () -> EngineMetrics.createSnapshots(services));
         registry.register((MultiCollector) () -> LoadMetrics.createSnapshots(services));
         ProcessMetrics.builder().register(registry);
         JvmMemoryMetrics.builder().register(registry);

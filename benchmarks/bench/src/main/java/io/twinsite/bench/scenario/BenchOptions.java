@@ -56,7 +56,8 @@ public final class BenchOptions {
     @Option(
             names = "--mix",
             paramLabel = "MIX",
-            description = "standard (default), upsert (no reads, locks or importers) or contended.")
+            description =
+                    "standard (default), upsert (no reads, locks or importers), import (no reads, locks or shared keys) or contended.")
     Mix mix = Mix.STANDARD;
 
     @Option(names = "--keys", paramLabel = "N", description = "Own keys per site (default: 100000).")
@@ -237,8 +238,9 @@ public final class BenchOptions {
 
     /** Returns the key space that the options describe. */
     KeySpace createStandardKeySpace() {
-        int defaultLockedCount =
-                mix == Mix.UPSERT ? 0 : Math.min(CUSTOMER_LOCKED_KEY_COUNT, keyCount / OWN_KEYS_PER_LOCKED_KEY);
+        int defaultLockedCount = mix == Mix.UPSERT || mix == Mix.IMPORT
+                ? 0
+                : Math.min(CUSTOMER_LOCKED_KEY_COUNT, keyCount / OWN_KEYS_PER_LOCKED_KEY);
         return createScaledKeySpace(scaleCount(requireNonNullElse(lockedKeyCount, defaultLockedCount)));
     }
 

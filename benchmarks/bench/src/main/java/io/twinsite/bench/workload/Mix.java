@@ -9,6 +9,8 @@ public enum Mix {
     STANDARD(0.10, 0.01, 0.15),
     /** Only upserts, 4% of them to shared keys: the workload of the Cassandra comparison. */
     UPSERT(0, 0, 0),
+    /** Only upserts of own keys, and their imports: the writes that need no read from disk. */
+    IMPORT(0, 0, 0),
     /** Every operation goes to a uniformly chosen shared key. */
     CONTENDED(0.10, 0.05, 0.15);
 

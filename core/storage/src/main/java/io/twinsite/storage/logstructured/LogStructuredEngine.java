@@ -22,6 +22,7 @@ import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.Prefetcher;
+import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentAppender;
 import io.twinsite.storage.segment.SegmentDisk;
 import io.twinsite.storage.segment.SegmentTable;
@@ -90,6 +91,11 @@ public final class LogStructuredEngine implements StorageEngine {
     @Override
     public long getDiskBytes() {
         return store.getDiskBytes() + segments.getDiskBytes() + indexFiles.getDiskBytes() + changeFiles.getDiskBytes();
+    }
+
+    @Override
+    public long getLiveBytes() {
+        return segments.listSegments().stream().mapToLong(Segment::getLiveBytes).sum();
     }
 
     @Override
