@@ -34,6 +34,13 @@ public final class BodyDecoder {
         return first.equals(second) || decodeContent(first).equals(decodeContent(second));
     }
 
+    /** Returns whether {@code content} needs a dictionary that a replica with a later state may have removed. */
+    public boolean usesRetiredDictionary(Content content, long wallNanos) {
+        registry.setWallNanos(wallNanos);
+        return content.encoding() != Content.RAW
+                && registry.isRetired(loadDictionary(BodyCompressor.readDictionaryId(content.body())));
+    }
+
     public BodyDictionary loadDictionary(long id) {
         var dictionary = registry.findDictionary(id);
         if (dictionary != null) {

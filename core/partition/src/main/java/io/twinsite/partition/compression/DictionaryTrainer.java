@@ -1,6 +1,7 @@
 package io.twinsite.partition.compression;
 
 import com.github.luben.zstd.Zstd;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,26 +14,11 @@ final class DictionaryTrainer {
     /** A small dictionary has shorter match offsets, so it wins on documents with little structure. */
     private static final int SMALL_CANDIDATE_DIVISOR = 8;
 
-    /** The offset of zstd's own 32-bit dictionary ID, which the frames omit (RFC 8878, section 5). */
-    private static final int ZSTD_ID_OFFSET = 4;
-    /** Marks a dictionary of redacted samples. zstd's trainer assigns no ID below 32,768. */
-    private static final byte[] REDACTED_ZSTD_ID = {1, 0, 0, 0};
-
     private DictionaryTrainer() {}
-
-    static boolean isRedacted(BodyDictionary dictionary) {
-        return Arrays.equals(
-                dictionary.getBytes(),
-                ZSTD_ID_OFFSET,
-                ZSTD_ID_OFFSET + REDACTED_ZSTD_ID.length,
-                REDACTED_ZSTD_ID,
-                0,
-                REDACTED_ZSTD_ID.length);
-    }
 
     /** Returns a dictionary that beats {@code current}, or no compression if that is null; otherwise returns null. */
     static byte @Nullable [] trainBetterDictionary(
-            List<BodySample> samples, int maxBytes, @Nullable BodyDictionary current) {
+            List<BodySample> samples, Instant sampleTime, int maxBytes, @Nullable BodyDictionary current) {
         int trainingCount = (int) (samples.size() * TRAINING_FRACTION);
         byte[][] trainingSamples = SampleRedactor.redactSamples(samples.subList(0, trainingCount));
         var testSamples = samples.subList(trainingCount, samples.size()).stream()
@@ -47,7 +33,7 @@ final class DictionaryTrainer {
                 // zstd reports samples from which no dictionary of this size can be built as an error.
                 continue;
             }
-            System.arraycopy(REDACTED_ZSTD_ID, 0, buffer, ZSTD_ID_OFFSET, REDACTED_ZSTD_ID.length);
+            BodyDictionary.setSampleTime(buffer, sampleTime);
             try (var candidate = new BodyDictionary(Arrays.copyOf(buffer, (int) result))) {
                 int storedBytes = measureStoredBytes(testSamples, candidate);
                 if (storedBytes < bestStoredBytes) {

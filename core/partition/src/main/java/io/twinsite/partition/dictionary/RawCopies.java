@@ -2,18 +2,21 @@ package io.twinsite.partition.dictionary;
 
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
+import io.twinsite.model.Key;
 import io.twinsite.partition.compression.BodyCompressor;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.RecordTable;
 import io.twinsite.storage.ScanOrder;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Marks the scan positions at which a repair gave this replica a raw body. Other replicas may hold such a body
  * compressed, with any dictionary. Like the repair, a marker bypasses the log, and travels only in snapshots.
+ * A leader that finds one gives all replicas the same encoding again.
  */
 public final class RawCopies {
     private final RecordTable table;
@@ -25,24 +28,33 @@ public final class RawCopies {
     /** Reads nothing, so a damaged replica may call it. */
     public void recordCopy(Document copy) {
         if (isRawAndCompressible(copy.content())) {
-            table.putRecord(encodeKey(ScanOrder.getPosition(copy.key())), new byte[0]);
+            table.putRecord(encodeMarkerKey(copy.key()), new byte[0]);
         }
     }
 
-    /** Returns whether one of {@code documents}, which are in scan order, may be such a copy. */
-    boolean containsAny(List<Document> documents) {
-        long[] positions = documents.stream()
+    /** Returns the keys of those {@code documents}, which are in scan order, that may be such copies. */
+    List<Key> findCopies(List<Document> documents) {
+        List<Key> keys = documents.stream()
                 .filter(document -> isRawAndCompressible(document.content()))
-                .mapToLong(document -> ScanOrder.getPosition(document.key()))
-                .toArray();
-        if (positions.length == 0) {
-            return false;
+                .map(Document::key)
+                .toList();
+        if (keys.isEmpty()) {
+            return keys;
         }
-        byte[] endKey = encodeKey(positions[positions.length - 1] + 1);
-        return table.scanRecords(encodeKey(positions[0]), endKey, Integer.MAX_VALUE, Integer.MAX_VALUE).stream()
-                .anyMatch(row -> Arrays.binarySearch(
-                                positions, ByteBuffer.wrap(row.key()).getLong(Long.BYTES))
-                        >= 0);
+        byte[] endKey = encodeKey(ScanOrder.getPosition(keys.getLast()) + 1);
+        Set<Long> positions =
+                table
+                        .scanRecords(encodeMarkerKey(keys.getFirst()), endKey, Integer.MAX_VALUE, Integer.MAX_VALUE)
+                        .stream()
+                        .map(row -> ByteBuffer.wrap(row.key()).getLong(Long.BYTES))
+                        .collect(Collectors.toSet());
+        return keys.stream()
+                .filter(key -> positions.contains(ScanOrder.getPosition(key)))
+                .toList();
+    }
+
+    static byte[] encodeMarkerKey(Key key) {
+        return encodeKey(ScanOrder.getPosition(key));
     }
 
     // The zero prefix separates the markers from the dictionaries' keys.

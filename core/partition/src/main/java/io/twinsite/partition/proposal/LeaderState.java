@@ -239,6 +239,10 @@ public final class LeaderState {
         addDocumentEffect(DocumentEffect.REPLICATED_WRITE, key, metadata, content);
     }
 
+    public void addReencoding(Key key, DocumentMetadata metadata, ContentView content) {
+        addDocumentEffect(DocumentEffect.REENCODING, key, metadata, content);
+    }
+
     /** Shrinks the open entry after several writes to {@code key}. See {@link SupersededAttributes}. */
     public void omitSupersededAttributes(Key key) {
         if (openEntry != null) {

@@ -119,10 +119,22 @@ public final class ReplicaRecords {
                     && document.metadata().version().equals(version)
                     && document.content() != null
                     && !(document.metadata().deleted() && document.content().hasExpiry())) {
-                return decodesBody ? decodeIfPossible(document.content()) : document.content();
+                return decodesBody ? decodeIfPossible(document.content()) : decodeIfRetired(document.content());
             }
         }
         return null;
+    }
+
+    // The target may be further ahead, and have encoded this version again and removed the dictionary.
+    private Content decodeIfRetired(Content content) {
+        try {
+            var decoder = state.getBodyDecoder();
+            return decoder.usesRetiredDictionary(content, state.getContext().getWallNanos())
+                    ? decoder.decodeContent(content)
+                    : content;
+        } catch (CorruptionException _) {
+            return content;
+        }
     }
 
     // A damaged replica or an unfinished snapshot import may hold a document without its dictionary.

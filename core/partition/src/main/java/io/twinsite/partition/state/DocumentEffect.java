@@ -20,7 +20,10 @@ public enum DocumentEffect {
     CONTENT_LOSS(36),
 
     /** Removes a tombstone. Only the key and the change sequence of the record matter. */
-    REMOVAL(37);
+    REMOVAL(37),
+
+    /** Stores the same version with another encoding of its body, unseen by the change feed and the stream. */
+    REENCODING(38);
 
     private static final int FIRST_CODE = 32;
     private static final DocumentEffect[] EFFECTS = values();
@@ -40,7 +43,10 @@ public enum DocumentEffect {
         return code;
     }
 
-    /** Returns whether the record has content. */
+    public boolean hasContent() {
+        return isWrite() || this == REENCODING;
+    }
+
     public boolean isWrite() {
         return this == LOCAL_WRITE || this == REPLICATED_WRITE;
     }

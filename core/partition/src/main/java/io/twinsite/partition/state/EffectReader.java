@@ -43,8 +43,8 @@ public final class EffectReader {
             effect = EntryCodec.readEffect(code, reader);
             return null;
         }
-        if (record.wrap(reader).hasContent() != documentEffect.isWrite()) {
-            throw new MalformedDataException("only the record of a write has content: effect=" + documentEffect);
+        if (record.wrap(reader).hasContent() != documentEffect.hasContent()) {
+            throw new MalformedDataException("the record lacks content or must have none: effect=" + documentEffect);
         }
         if (documentEffect == DocumentEffect.LOCAL_WRITE) {
             sequence = reader.readVarLong();

@@ -3,22 +3,27 @@ package io.twinsite.partition.dictionary;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.Request;
+import io.twinsite.partition.api.Response;
 import io.twinsite.partition.compression.BodyCompressor;
 import io.twinsite.partition.compression.CompressionSettings;
 import io.twinsite.partition.compression.DictionaryRegistry;
+import io.twinsite.partition.shard.MergeSpace;
 import io.twinsite.partition.state.Table;
 import io.twinsite.partition.testing.Requests;
 import io.twinsite.partition.testing.TestSite;
 import io.twinsite.partition.testing.TestStream;
 import io.twinsite.storage.TableRecord;
-import io.twinsite.testing.ExpectedFailure;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +37,9 @@ class DictionaryCollectorTest {
     private static final String SHARED_VALUE = "Vireo Freight";
     private static final String BODY =
             "{\"state\":\"IN_TRANSIT\",\"origin\":\"Rotterdam\",\"destination\":\"Chicago\",\"carrier\":\"Vireo Freight\"}";
+    private static final Key OTHER_KEY = Key.of("pallet-8");
+    private static final String OTHER_BODY = BODY.replace(SHARED_VALUE, "Heron Lines");
+    private static final Duration LIFETIME = CompressionSettings.DEFAULTS.dictionaryLifetime();
     private static final Duration COLLECTION_TIME = Duration.ofMinutes(5);
 
     private final TestSite east = new TestSite(Site.EAST);
@@ -148,10 +156,7 @@ class DictionaryCollectorTest {
 
     @Test
     void retainsDictionaryThatFollowerNeedsForLeadersRawCopy() {
-        var storage = west.getEngine().getPartition(0);
-        var rawCopy = new Document(KEY, readStoredDocument(west).metadata(), Content.ofRaw(0, Requests.toBytes(BODY)));
-        new RawCopies(storage).recordCopy(rawCopy);
-        storage.getDocuments().putDocument(rawCopy);
+        putRawCopy(west);
 
         collectAndRestart(west);
         west.failOver(0);
@@ -160,30 +165,146 @@ class DictionaryCollectorTest {
     }
 
     @Test
-    void adoptsNoDictionaryOfEarlierRelease() {
+    void givesReplicasOneEncodingOfLeadersRawCopyAndDeletesItsMarker() {
+        putRawCopy(west);
+
+        collectAndRestart(west);
+
+        assertThat(listRecords(west)).noneMatch(record -> Arrays.equals(record.key(), RawCopies.encodeMarkerKey(KEY)));
+        Content leadersContent = readStoredDocument(west).content();
+        west.failOver(0);
+        assertThat(readStoredDocument(west).content()).isEqualTo(leadersContent);
+    }
+
+    // Release 0.3.0 assigned the ID 1, and zstd's trainer one from 32,768.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 32_768, Integer.MAX_VALUE})
+    void adoptsNoDictionaryOfEarlierRelease(int zstdId) {
         byte[] bytes = listRecords(east).getLast().value();
         byte[] earlierBytes = bytes.clone();
-        // zstd's trainer assigns an ID from 32,768, in the little-endian bytes 4 to 7.
-        earlierBytes[6] = 1;
+        ByteBuffer.wrap(earlierBytes).order(ByteOrder.LITTLE_ENDIAN).putInt(4, zstdId);
         try (var registry = new DictionaryRegistry(CompressionSettings.DEFAULTS, Runnable::run)) {
+            registry.setWallNanos(east.getContext().getWallNanos());
             registry.adoptDictionary(registry.registerDictionary(earlierBytes));
             registry.adoptDictionary(registry.registerDictionary(bytes));
 
             assertThat(registry.getPreferredDictionary().getBytes()).isEqualTo(bytes);
+            assertThat(registry.isExpired(registry.registerDictionary(earlierBytes)))
+                    .isTrue();
         }
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "dictionaries with a value of deleted documents")
     void removesValueOfDeletedDocumentsFromDictionaryInUse() {
-        east.putDocument(Key.of("pallet-8"), BODY.replace(SHARED_VALUE, "Heron Lines"));
+        east.putDocument(OTHER_KEY, OTHER_BODY);
         deleteAtBothSites();
 
-        east.runFor(COLLECTION_TIME);
+        advanceBothSites(LIFETIME.minusHours(1));
+        assertThat(List.of(east, west)).allMatch(DictionaryCollectorTest::hasSharedValue);
+        advanceBothSites(Duration.ofHours(1));
 
-        assertThat(listRecords(east))
-                .as("dictionaries with a value of deleted documents")
-                .noneMatch(record -> new String(record.value(), ISO_8859_1).contains(SHARED_VALUE));
+        for (var site : List.of(east, west)) {
+            assertThat(hasSharedValue(site))
+                    .as("dictionaries with a value of deleted documents")
+                    .isFalse();
+            site.flushEngines();
+            site.restartReplicas();
+            assertThat(site.getBody(OTHER_KEY)).isEqualTo(OTHER_BODY);
+            site.failOver(0);
+            assertThat(hasSharedValue(site)).isFalse();
+            assertThat(site.getBody(OTHER_KEY)).isEqualTo(OTHER_BODY);
+        }
+    }
+
+    @Test
+    void changesOnlyTheEncodingOfDocumentsAndCompressesThemAgain() {
+        deleteAtBothSites();
+        List<Key> keys = IntStream.range(0, 2000)
+                .mapToObj(index -> Key.of("crate-" + index))
+                .toList();
+        keys.forEach(key -> east.putDocument(key, OTHER_BODY + key));
+        TestStream.exchangeMutations(east, west);
+        List<Response.Found> documents = keys.stream().map(west::getDocument).toList();
+        long changeSequence = west.getStatus().changeSequence();
+
+        advanceBothSites(LIFETIME);
+        collectAndRestart(west);
+
+        assertThat(hasSharedValue(west)).isFalse();
+        assertThat(keys.stream().map(west::getDocument)).isEqualTo(documents);
+        assertThat(west.getStatus().changeSequence()).isEqualTo(changeSequence);
+        var table = west.getEngine().getPartition(0).getDocuments();
+        assertThat(keys)
+                .filteredOn(key -> table.getDocument(key).content().encoding() == Content.RAW)
+                .hasSizeLessThan(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removesExpiredDictionaryOfConflictRecord(boolean isWinnerCompressed) {
+        var winnerSite = isWinnerCompressed ? east : west;
+        winnerSite.runFor(Duration.ofSeconds(1));
+        east.putDocument(KEY, OTHER_BODY);
+        west.putDocument(KEY, "raw");
+        TestStream.exchangeMutations(isWinnerCompressed ? west : east, winnerSite);
+        deleteAtBothSites();
+        List<ConflictRecord> conflicts = winnerSite.listConflicts();
+
+        advanceBothSites(LIFETIME);
+        collectAndRestart(winnerSite);
+
+        assertThat(hasSharedValue(winnerSite)).isFalse();
+        assertThat(winnerSite.listConflicts()).isNotEmpty().isEqualTo(conflicts);
+    }
+
+    @Test
+    void compressesNoNewBodyWithDictionaryThatExpiresSoon() {
+        advanceBothSites(LIFETIME.minusDays(1));
+
+        east.putDocument(KEY, BODY);
+
+        assertThat(readStoredDocument(east).content().encoding()).isEqualTo(Content.RAW);
+    }
+
+    @Test
+    void givesRepairsRawCopyOfBodyWhoseDictionaryExpiresSoon() {
+        var records = east.getPartition().getRecords();
+        var version = east.getMetadata(KEY).version();
+        assertThat(records.readContentCopy(KEY, version, false).encoding()).isEqualTo(BodyCompressor.ENCODING);
+
+        advanceBothSites(LIFETIME.minusDays(1));
+
+        assertThat(records.readContentCopy(KEY, version, false).body()).isEqualTo(Requests.toBytes(BODY));
+    }
+
+    @Test
+    void rewritesNothingOnFullDisk() {
+        west.getContext().setMergeSpaceFinder(_ -> MergeSpace.SCARCE);
+
+        advanceBothSites(LIFETIME);
+
+        assertThat(readStoredDocument(west).content().encoding()).isEqualTo(BodyCompressor.ENCODING);
+    }
+
+    private void advanceBothSites(Duration duration) {
+        List.of(east, west).forEach(site -> site.advanceClocks(duration));
+        // A removal waits until the backlog from before its scan is trimmed.
+        for (int round = 0; round < 2; round++) {
+            List.of(east, west).forEach(site -> site.runFor(COLLECTION_TIME));
+            TestStream.exchangeMutations(east, west);
+        }
+    }
+
+    private static boolean hasSharedValue(TestSite site) {
+        return listRecords(site).stream()
+                .anyMatch(record -> new String(record.value(), ISO_8859_1).contains(SHARED_VALUE));
+    }
+
+    private static void putRawCopy(TestSite site) {
+        var storage = site.getEngine().getPartition(0);
+        var rawCopy = new Document(KEY, readStoredDocument(site).metadata(), Content.ofRaw(0, Requests.toBytes(BODY)));
+        new RawCopies(storage).recordCopy(rawCopy);
+        storage.getDocuments().putDocument(rawCopy);
     }
 
     private void deleteAtBothSites() {

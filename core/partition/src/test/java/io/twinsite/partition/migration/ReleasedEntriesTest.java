@@ -20,6 +20,7 @@ import io.twinsite.partition.state.EntryCodec;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.PartitionHeader;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
@@ -61,7 +62,8 @@ class ReleasedEntriesTest {
             }
         }
 
-        assertThat(effects).containsExactly(DocumentEffect.values());
+        assertThat(effects)
+                .containsExactlyElementsOf(EnumSet.range(DocumentEffect.LOCAL_WRITE, DocumentEffect.REMOVAL));
         assertThat(header.getValue(HeaderField.CHANGE_SEQUENCE)).isEqualTo(11);
     }
 

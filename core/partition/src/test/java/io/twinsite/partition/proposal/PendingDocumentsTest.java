@@ -78,7 +78,8 @@ class PendingDocumentsTest {
         var metadata = new DocumentMetadata(Version.NONE, VersionVector.EMPTY, false, number, 0, ATTRIBUTES);
         var writer = openEntry.getEffects();
         int offset = writer.getSize();
-        EntryCodec.writeDocumentEffect(effect, 0, key, metadata, effect.isWrite() ? new ContentView() : null, writer);
+        EntryCodec.writeDocumentEffect(
+                effect, 0, key, metadata, effect.hasContent() ? new ContentView() : null, writer);
         if (effect == DocumentEffect.LOCAL_WRITE) {
             EntryCodec.writeStreamPosition(number, 0, writer);
         }

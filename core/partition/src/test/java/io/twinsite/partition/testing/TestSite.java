@@ -36,8 +36,8 @@ public final class TestSite {
     public static final StoreSettings SETTINGS = StoreSettings.DEFAULTS.withMemoryBudgets(64 << 20, 4096);
     public static final Duration LOCK_DURATION = Duration.ofSeconds(30);
 
-    private static final CompressionSettings COMPRESSION =
-            new CompressionSettings(1024, 16 << 10, Duration.ofSeconds(10));
+    private static final CompressionSettings COMPRESSION = new CompressionSettings(
+            1024, 16 << 10, Duration.ofSeconds(10), CompressionSettings.DEFAULTS.dictionaryLifetime());
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
     private final Site site;

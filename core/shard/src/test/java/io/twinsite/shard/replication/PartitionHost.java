@@ -54,7 +54,8 @@ import java.util.concurrent.TimeUnit;
 final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
     private static final long EPOCH_NANOS = 1_800_000_000_000_000_000L;
     private static final int REMOTE_NODE = 1;
-    private static final CompressionSettings COMPRESSION = new CompressionSettings(256, 4096, Duration.ofMinutes(5));
+    private static final CompressionSettings COMPRESSION = new CompressionSettings(
+            256, 4096, Duration.ofMinutes(5), CompressionSettings.DEFAULTS.dictionaryLifetime());
     /** Makes every body long enough to be compressed, so that recovery must also restore the dictionaries. */
     private static final String BODY_PREFIX =
             "state=IN_TRANSIT origin=Rotterdam destination=Chicago carrier=Vireo body=";

@@ -57,7 +57,7 @@ public record ClusterSettings(
                         ReplicatorSettings.DEFAULTS.acknowledgementInterval(),
                         scheduler.pickElement(List.of(Duration.ZERO, ReplicatorSettings.DEFAULTS.elisionThreshold()))),
                 scheduler.drawBoolean(0.25)
-                        ? new CompressionSettings(256, 8 << 10, Duration.ofMinutes(5))
+                        ? new CompressionSettings(256, 8 << 10, Duration.ofMillis(500), Duration.ofSeconds(6))
                         : CompressionSettings.DEFAULTS,
                 PlacementSettings.drawSettings(scheduler));
     }
