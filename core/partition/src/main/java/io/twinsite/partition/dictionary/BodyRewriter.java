@@ -58,9 +58,7 @@ final class BodyRewriter {
     // Content that is not yet committed has marked its own dictionary.
     private Optional<Document> readDocument(Key key) {
         DocumentMetadata metadata = state.hasPendingContent(key) ? null : state.getMetadata(key);
-        return metadata == null || metadata.deleted()
-                ? Optional.empty()
-                : Optional.of(new Document(key, metadata, state.getContent(key)));
+        return metadata == null ? Optional.empty() : Optional.of(new Document(key, metadata, state.getContent(key)));
     }
 
     private ContentView encodeContent(Key key, Content stored) {
