@@ -55,7 +55,24 @@ public final class ByteReader {
         return position < limit && buffer[position] >= 0 ? buffer[position++] : readLongVarint();
     }
 
+    // A loop over the bytes would mispredict its last branch.
     private long readLongVarint() {
+        if (position <= buffer.length - Long.BYTES) {
+            long word = (long) ByteWriter.LITTLE_ENDIAN_LONG_VIEW.get(buffer, position);
+            int byteCount = Long.numberOfTrailingZeros(~word & ByteWriter.CONTINUATION_BITS) / Byte.SIZE + 1;
+            if (byteCount <= Long.BYTES && byteCount <= limit - position) {
+                position += byteCount;
+                long value = word & (-1L >>> (Long.SIZE - byteCount * Byte.SIZE));
+                // Joins the groups of 7 bits in pairs, three times.
+                value = (value & 0x007F_007F_007F_007FL) | (value & 0x7F00_7F00_7F00_7F00L) >>> 1;
+                value = (value & 0x0000_3FFF_0000_3FFFL) | (value & 0x3FFF_0000_3FFF_0000L) >>> 2;
+                return (value & 0x0000_0000_0FFF_FFFFL) | (value & 0x0FFF_FFFF_0000_0000L) >>> 4;
+            }
+        }
+        return readVarintBytes();
+    }
+
+    private long readVarintBytes() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int nextByte = readByte();

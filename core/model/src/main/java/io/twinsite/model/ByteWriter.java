@@ -12,6 +12,13 @@ import java.util.Objects;
 public final class ByteWriter {
     static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle LITTLE_ENDIAN_LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** The high bit of each byte of a varint says whether another byte follows. */
+    static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
+
+    private static final int VARINT_BITS = 7;
     private static final int MAX_VARINT_BYTES = 10;
 
     /** Spare capacity after a large write, so that the small fields that follow it do not double the array. */
@@ -56,13 +63,31 @@ public final class ByteWriter {
 
     public void writeVarLong(long value) {
         // An exact reservation lets a caller size the array exactly.
-        reserveBytes(value >>> 7 == 0 ? 1 : MAX_VARINT_BYTES);
-        long remainder = value;
-        while ((remainder & ~0x7FL) != 0) {
-            buffer[size++] = (byte) (remainder | 0x80);
-            remainder >>>= 7;
+        if (value >>> VARINT_BITS == 0) {
+            writeByte((int) value);
+        } else {
+            writeLongVarint(value);
         }
-        buffer[size++] = (byte) remainder;
+    }
+
+    // A loop over the bytes would mispredict its last branch.
+    private void writeLongVarint(long value) {
+        reserveBytes(MAX_VARINT_BYTES);
+        int byteCount = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value), VARINT_BITS);
+        // Splits the low 56 bits in halves, three times.
+        long word = (value & 0x0000_0000_0FFF_FFFFL) | (value << 4 & 0x0FFF_FFFF_0000_0000L);
+        word = (word & 0x0000_3FFF_0000_3FFFL) | (word << 2 & 0x3FFF_0000_3FFF_0000L);
+        word = (word & 0x007F_007F_007F_007FL) | (word << 1 & 0x7F00_7F00_7F00_7F00L);
+        if (byteCount <= Long.BYTES) {
+            word |= CONTINUATION_BITS >>> (Long.SIZE - (byteCount - 1) * Byte.SIZE);
+        } else {
+            long remainder = value >>> (Long.BYTES * VARINT_BITS);
+            word |= CONTINUATION_BITS;
+            buffer[size + Long.BYTES] = (byte) remainder;
+            buffer[size + Long.BYTES + 1] = (byte) (remainder >>> VARINT_BITS);
+        }
+        LITTLE_ENDIAN_LONG_VIEW.set(buffer, size, word);
+        size += byteCount;
     }
 
     /** Writes {@code bytes} with a varint length prefix. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -24,6 +25,29 @@ class EncodingTest {
     @ValueSource(longs = {0, 127, 128, Long.MAX_VALUE, Long.MIN_VALUE, -1})
     void encodesVarint(long value) {
         assertCodec(value, (number, writer) -> writer.writeVarLong(number), ByteReader::readVarLong);
+    }
+
+    @Test
+    void encodesVarintOfEachLengthAsLeb128() {
+        var random = new SplittableRandom(1);
+        for (int index = 0; index < 10_000; index++) {
+            long value = random.nextLong() >>> random.nextInt(Long.SIZE);
+            var expected = new ByteWriter();
+            for (long remainder = value; expected.getSize() == 0 || remainder != 0; remainder >>>= 7) {
+                expected.writeByte((int) (remainder & 0x7F) | (remainder >>> 7 == 0 ? 0 : 0x80));
+            }
+            var writer = new ByteWriter();
+
+            writer.writeVarLong(value);
+
+            assertThat(writer.toByteArray()).isEqualTo(expected.toByteArray());
+            writer.writeLong(random.nextLong());
+            var reader = new ByteReader(writer.getBuffer());
+            assertThat(reader.readVarLong()).isEqualTo(value);
+            assertThat(reader.getPosition()).isEqualTo(expected.getSize());
+            assertThatThrownBy(new ByteReader(writer.getBuffer(), 0, expected.getSize() - 1)::readVarLong)
+                    .isInstanceOf(MalformedDataException.class);
+        }
     }
 
     @ParameterizedTest

@@ -5,12 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.RecordView;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a one-byte ID to each of the first names that is the only local attribute of one of a partition's documents. */
+/**
+ * Gives a one-byte ID to each of the first names that is the only local attribute of one of a partition's documents.
+ * Thread-safe, and only a new name takes a lock.
+ */
 final class AttributeNames {
     /** The ID for several attributes, for a name that has no ID, and for attributes that were not read. */
     static final int UNKNOWN = 0;
@@ -25,8 +26,17 @@ final class AttributeNames {
     private static final int VARINT_BITS = 7;
     private static final int VARINT_MASK = (1 << VARINT_BITS) - 1;
 
-    private final List<byte[]> encodedNames = new ArrayList<>();
-    private final List<String> names = new ArrayList<>();
+    private volatile Name[] names = {};
+
+    private static final class Name {
+        final byte[] encoding;
+        final String text;
+
+        Name(byte[] encoding) {
+            this.encoding = encoding;
+            this.text = new String(encoding, UTF_8);
+        }
+    }
 
     int getOrAssignId(RecordView document) {
         if (document.getLocalAttributeBytes() == 0) {
@@ -43,28 +53,40 @@ final class AttributeNames {
     }
 
     private int getOrAssignId(byte[] buffer, int fromOffset, int toOffset) {
-        for (int index = 0; index < encodedNames.size(); index++) {
-            byte[] name = encodedNames.get(index);
+        int nameId = findId(buffer, fromOffset, toOffset);
+        return nameId != UNKNOWN || names.length == MAX_NAME_COUNT ? nameId : assignId(buffer, fromOffset, toOffset);
+    }
+
+    private int findId(byte[] buffer, int fromOffset, int toOffset) {
+        Name[] knownNames = names;
+        for (int index = 0; index < knownNames.length; index++) {
+            byte[] name = knownNames[index].encoding;
             if (Arrays.equals(name, 0, name.length, buffer, fromOffset, toOffset)) {
                 return FIRST_NAME_ID + index;
             }
         }
-        if (names.size() == MAX_NAME_COUNT) {
-            return UNKNOWN;
+        return UNKNOWN;
+    }
+
+    private synchronized int assignId(byte[] buffer, int fromOffset, int toOffset) {
+        int nameId = findId(buffer, fromOffset, toOffset);
+        if (nameId != UNKNOWN || names.length == MAX_NAME_COUNT) {
+            return nameId;
         }
-        encodedNames.add(Arrays.copyOfRange(buffer, fromOffset, toOffset));
-        names.add(new String(encodedNames.getLast(), UTF_8));
-        return FIRST_NAME_ID + names.size() - 1;
+        Name[] newNames = Arrays.copyOf(names, names.length + 1);
+        newNames[names.length] = new Name(Arrays.copyOfRange(buffer, fromOffset, toOffset));
+        names = newNames;
+        return FIRST_NAME_ID + newNames.length - 1;
     }
 
     int getCount() {
-        return names.size();
+        return names.length;
     }
 
     /** Returns each name, after its length, in the order of the IDs. */
     byte[] encodeNames() {
         var writer = new ByteWriter();
-        encodedNames.forEach(writer::writeBytes);
+        Arrays.stream(names).forEach(name -> writer.writeBytes(name.encoding));
         return writer.toByteArray();
     }
 
@@ -78,7 +100,7 @@ final class AttributeNames {
 
     @Nullable
     String findName(int nameId) {
-        return nameId >= FIRST_NAME_ID ? names.get(nameId - FIRST_NAME_ID) : null;
+        return nameId >= FIRST_NAME_ID ? names[nameId - FIRST_NAME_ID].text : null;
     }
 
     // A ByteReader would be allocated for each import on each replica.

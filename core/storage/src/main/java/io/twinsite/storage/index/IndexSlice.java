@@ -26,6 +26,7 @@ final class IndexSlice {
     private static final double MIN_LOAD = 0.2;
     private static final int SPARE_SLOT_COUNT = 8;
     private static final int HOME_SLOTS_PER_SPARE_SLOT = 128;
+    private static final int LINEAR_SEARCH_SLOT_COUNT = 8;
 
     private final ExpiryTable expiries = new ExpiryTable();
     private MemorySegment slots = MemorySegment.NULL;
@@ -111,14 +112,10 @@ final class IndexSlice {
         }
     }
 
-    /** Returns {@link Location#NONE} unless {@code slot} has an entry at {@code position}. */
-    long getContentLocation(int slot, long position) {
-        return hasPosition(slot, position) ? IndexEntry.readContentLocation(slots, slot) : Location.NONE;
-    }
-
     /** Returns whether no entry at {@code position} precedes {@code slot}. */
     boolean isFirstAtPosition(int slot, long position) {
-        return slot == 0 || !hasPosition(slot - 1, position);
+        // The first test spares a cache miss.
+        return slot == getHomeSlot(position) || !hasPosition(slot - 1, position);
     }
 
     /**
@@ -272,9 +269,19 @@ final class IndexSlice {
         return slot;
     }
 
-    // An exponential search, because a snapshot import inserts in position order and so builds one long run.
     int findLowerBound(long position) {
         int slot = getHomeSlot(position);
+        for (int endSlot = slot + LINEAR_SEARCH_SLOT_COUNT; slot < endSlot; slot++) {
+            if (!isBefore(slot, position)) {
+                return slot;
+            }
+        }
+        return searchRun(slot, position);
+    }
+
+    // An exponential search, because a snapshot import inserts in position order and so builds one long run.
+    private int searchRun(int fromSlot, long position) {
+        int slot = fromSlot;
         int step = 1;
         while (isBefore(slot + step - 1, position)) {
             slot += step;

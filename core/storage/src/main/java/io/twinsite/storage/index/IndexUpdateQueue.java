@@ -70,9 +70,14 @@ public final class IndexUpdateQueue {
         for (int index = 0; index < entryCount; index++) {
             cacheLoadSink += indexes[partitions[index]].loadCacheLines(changes[index].position);
         }
-        for (int index = 0; index < entryCount; index++) {
-            indexes[partitions[index]].applyChange(changes[index]);
-            hasQueuedEntry[partitions[index]] = false;
+        int fromIndex = 0;
+        for (int toIndex = 1; toIndex <= entryCount; toIndex++) {
+            int partition = partitions[fromIndex];
+            if (toIndex == entryCount || partitions[toIndex] != partition) {
+                indexes[partition].applyChanges(changes, fromIndex, toIndex);
+                hasQueuedEntry[partition] = false;
+                fromIndex = toIndex;
+            }
         }
         entryCount = 0;
     }

@@ -31,7 +31,7 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
     private static final int MAX_SEARCHED_EXPIRY_COUNT = 32 << 10;
 
     private final SegmentTable segments;
-    private final LongConsumer recordRetainer;
+    private final LiveByteChanges liveBytes;
     private final LongConsumer recordReleaser;
     private final IndexJournal journal;
     private final DamagedPositions damagedPositions = new DamagedPositions();
@@ -44,7 +44,7 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
     /** The result of the latest lookup under the monitor. */
     private final IndexChange current = new IndexChange();
 
-    /** The entry that {@link #writeSlot} replaces. */
+    /** The entry that {@link #writeSlot} replaces, which {@link #findReplacedSlot} reads. */
     private final IndexChange replaced = new IndexChange();
 
     private volatile boolean isLost;
@@ -55,7 +55,7 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
 
     public PartitionIndex(int partition, SegmentTable segments) {
         this.segments = segments;
-        this.recordRetainer = segments::retainRecord;
+        this.liveBytes = new LiveByteChanges(segments);
         this.recordReleaser = segments::releaseRecord;
         this.journal = new IndexJournal(partition, slices, attributeNames);
         Arrays.setAll(slices, _ -> new IndexSlice());
@@ -115,10 +115,8 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
             if (location == current.metadataLocation) {
                 current.versionState.setNameId(attributeNames.getOrAssignId(head));
             }
-            IndexSlice slice = getSlice(position);
-            int slot = slice.findSlot(position, current.fingerprint);
-            if (slice.tryReadSlot(slot, position, replaced)
-                    && !replaced.versionState.hasSameContent(current.versionState)) {
+            int slot = findReplacedSlot(current);
+            if (!replaced.versionState.hasSameContent(current.versionState)) {
                 writeSlot(slot, current);
                 return true;
             }
@@ -182,7 +180,7 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
         return (long) sliceIndex << Integer.SIZE | slot;
     }
 
-    synchronized int getOrAssignNameId(RecordView document) {
+    int getOrAssignNameId(RecordView document) {
         return attributeNames.getOrAssignId(document);
     }
 
@@ -198,36 +196,50 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
         return getSlice(position).readHomeSlots(position);
     }
 
-    /** Inserts, replaces or removes a key. A change without a content location keeps the current one and its expiry time,
-     * and one that inherits attributes keeps the metadata location. */
-    synchronized void applyChange(IndexChange change) {
-        IndexSlice slice = getSlice(change.position);
-        int slot = slice.findSlot(change.position, change.fingerprint);
-        if (change.contentLocation == Location.NONE && !change.isRemoval()) {
-            change.contentLocation = slice.getContentLocation(slot, change.position);
-            change.expirySeconds = slice.getExpiries().getSeconds(change.position, change.fingerprint);
+    /**
+     * Applies the {@code changes} in [fromIndex, toIndex). Each inserts, replaces or removes a key. One without a content
+     * location keeps the current one and its expiry time, and one that inherits attributes keeps the metadata location.
+     */
+    synchronized void applyChanges(IndexChange[] changes, int fromIndex, int toIndex) {
+        for (int index = fromIndex; index < toIndex; index++) {
+            applyChange(changes[index]);
         }
-        change.inheritsAttributes = change.inheritsAttributes && slice.tryReadSlot(slot, change.position, current);
+        liveBytes.applyChanges();
+    }
+
+    private void applyChange(IndexChange change) {
+        int slot = findReplacedSlot(change);
+        if (change.contentLocation == Location.NONE && !change.isRemoval()) {
+            change.contentLocation = replaced.contentLocation;
+            change.expirySeconds = replaced.expirySeconds;
+        }
+        change.inheritsAttributes = change.inheritsAttributes && !replaced.isRemoval();
         if (change.inheritsAttributes) {
-            change.metadataLocation = current.metadataLocation;
-            change.versionState.setNameId(current.versionState.getNameId());
+            change.metadataLocation = replaced.metadataLocation;
+            change.versionState.setNameId(replaced.versionState.getNameId());
         }
         writeSlot(slot, change);
     }
 
-    private void writeSlot(int slot, IndexChange change) {
+    /** Returns the slot for the key of {@code change}, and copies its entry to {@link #replaced}. */
+    private int findReplacedSlot(IndexChange change) {
         IndexSlice slice = getSlice(change.position);
+        int slot = slice.findSlot(change.position, change.fingerprint);
         if (!slice.tryReadSlot(slot, change.position, replaced)) {
             replaced.setEntry(0, 0, Location.NONE, Location.NONE);
         }
-        for (Snapshot snapshot : snapshots) {
-            snapshot.preserveSlice(IndexSlice.getSliceIndex(change.position));
+        return slot;
+    }
+
+    /** {@code slot} is the latest result of {@link #findReplacedSlot}. The caller must apply {@link #liveBytes}. */
+    private void writeSlot(int slot, IndexChange change) {
+        for (int index = 0; index < snapshots.size(); index++) {
+            snapshots.get(index).preserveSlice(IndexSlice.getSliceIndex(change.position));
         }
+        IndexSlice slice = getSlice(change.position);
         journal.appendChange(replaced, change, slice.isFirstAtPosition(slot, change.position));
         slice.applyChange(slot, change);
-        // Retaining first keeps a segment that both entries refer to from appearing empty.
-        IndexEntry.forEachLocation(change.metadataLocation, change.contentLocation, recordRetainer);
-        IndexEntry.forEachLocation(replaced.metadataLocation, replaced.contentLocation, recordReleaser);
+        liveBytes.addChange(replaced, change);
     }
 
     /** Adds the live records in the segments with {@code segmentIds}, in scan order. Reads the whole index. */
@@ -257,9 +269,10 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
             if (tryReadMovedEntry(moves, index)) {
                 current.metadataLocation = moves.mapLocation(index, current.metadataLocation);
                 current.contentLocation = moves.mapLocation(index, current.contentLocation);
-                writeSlot(getSlice(current.position).findSlot(current.position, current.fingerprint), current);
+                writeSlot(findReplacedSlot(current), current);
             }
         }
+        liveBytes.applyChanges();
     }
 
     @Override

@@ -131,8 +131,9 @@ public final class SegmentTable implements AutoCloseable {
         return listSegments().stream().mapToLong(Segment::getFileBytes).sum() + spareFiles.getTotalBytes();
     }
 
-    public void retainRecord(long location) {
-        getSegment(location).addLiveBytes(Location.getRoundedBytes(location));
+    /** Retains records of {@code roundedBytes} in total, which are in the segment of {@code location}. */
+    public void retainRecords(long location, long roundedBytes) {
+        getSegment(location).addLiveBytes(roundedBytes);
     }
 
     public void releaseRecord(long location) {

@@ -32,7 +32,8 @@ class IndexSliceTest {
                 assertThat(slice.findEntry(position, entry.fingerprint())).isEqualTo(expected.get(key));
                 int slot = slice.findSlot(position, entry.fingerprint());
                 IndexEntry previous = location == Location.NONE ? expected.remove(key) : expected.put(key, entry);
-                assertThat(slice.getContentLocation(slot, position))
+                var stored = new IndexChange();
+                assertThat(slice.tryReadSlot(slot, position, stored) ? stored.contentLocation : Location.NONE)
                         .isEqualTo(previous == null ? Location.NONE : previous.contentLocation());
                 slice.applyChange(slot, new IndexChange().setEntry(position, entry.fingerprint(), location, location));
             }
