@@ -78,9 +78,8 @@ record DocumentImport(KvClient client, PendingImport change, boolean rewritesBod
         client.submitRequest(KvRequest.ofMutateIn(change.key(), specs, cas), TIMEOUT, this::reportResult);
     }
 
-    /** Returns what {@link ApiJson#toBytes} would, which took a sixth of the event loop. */
     private static byte[] encodeVersion(VersionJson version) {
-        return ("{\"timestamp\":\"" + version.timestamp() + "\",\"site\":\"" + version.site() + "\"}").getBytes(UTF_8);
+        return version.toJsonText().getBytes(UTF_8);
     }
 
     private void reportResult(KvFrame response) {

@@ -7,4 +7,9 @@ public record VersionJson(@DecimalString long timestamp, String site) {
     public static VersionJson fromVersion(Version version) {
         return new VersionJson(version.timestamp(), version.site().getName());
     }
+
+    /** Returns what {@link ApiJson} would. A site's name needs no escapes. */
+    public String toJsonText() {
+        return "{\"timestamp\":\"" + timestamp + "\",\"site\":\"" + site + "\"}";
+    }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -22,6 +23,13 @@ class ApiJsonTest {
                 "{\"a" + "🚚".repeat(10_000) + "\":1}",
                 "\"\\uD800a\\uDC00\\uD800\"",
                 "null");
+    }
+
+    @Test
+    void encodesWriteResultDirectlyLikeMapper() {
+        var result = new WriteResult(new VersionJson(Long.MAX_VALUE, "west"), 7);
+
+        assertThat(result.toJsonBytes()).isEqualTo(ApiJson.toBytes(result));
     }
 
     @ParameterizedTest(name = "{index}")

@@ -2,6 +2,7 @@ package io.twinsite.server.api;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -18,6 +19,8 @@ import java.util.function.Supplier;
 
 /** Translates the store's responses to HTTP. */
 final class StoreResponses {
+    private static final AsciiString JSON_TYPE = AsciiString.of(ApiHeaders.JSON_TYPE);
+
     private StoreResponses() {}
 
     /** Returns {@code response} as an {@code expectedType}, or throws its failure. */
@@ -50,7 +53,9 @@ final class StoreResponses {
                     .setHeader(ApiHeaders.PREFERENCE_APPLIED, ApiHeaders.RESPOND_ASYNC);
         }
         var written = requireWritten(response, isConditional);
-        return ApiResponse.ofJson(new WriteResult(VersionJson.fromVersion(written.version()), written.cas()))
+        return ApiResponse.ofBytes(
+                        JSON_TYPE,
+                        new WriteResult(VersionJson.fromVersion(written.version()), written.cas()).toJsonBytes())
                 .setHeader(HttpHeaderNames.ETAG, DocumentHeaders.formatEntityTag(written.cas()));
     }
 

@@ -76,7 +76,6 @@ public final class DocumentGateway {
         this.shardGateways = services.shards()
                 .callAllShards(shard -> createShardGateway(services, router, shard))
                 .join();
-        // The first use of each type takes tens of milliseconds, which would otherwise stall a shard.
         Thread.startVirtualThread(ForwardedFrames::loadCodecs);
     }
 

@@ -1,6 +1,7 @@
 package io.twinsite.server.gateway;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Key;
 import io.twinsite.shard.admission.RequestBatch;
 import io.twinsite.shard.peer.FrameKind;
@@ -22,10 +23,13 @@ interface GatewayHost {
     /** See {@link LeaderRouter#watchLeader}. */
     BooleanSupplier watchLeader(NodeId leader, int partition, LeaderRouter.Policy policy);
 
+    /** See {@link io.twinsite.server.shard.ShardRunner#getFlushIntervalNanos}. */
+    long getFlushIntervalNanos();
+
     boolean isConnected(NodeId peer);
 
     /** Returns false if the frame was certainly not sent. */
-    boolean sendFrame(NodeId peer, int shardIndex, FrameKind kind, byte[] frame);
+    boolean sendFrame(NodeId peer, int shardIndex, FrameKind kind, ByteWriter frame);
 
     /** Returns whether the stored content of {@code key} is known to have at most {@code maxBytes}. */
     boolean isDocumentWithin(Key key, int maxBytes);

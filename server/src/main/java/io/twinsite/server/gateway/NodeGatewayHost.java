@@ -1,6 +1,7 @@
 package io.twinsite.server.gateway;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Key;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.shard.ShardRunner;
@@ -42,13 +43,18 @@ record NodeGatewayHost(NodeServices services, LeaderRouter router, ShardRunner r
     }
 
     @Override
+    public long getFlushIntervalNanos() {
+        return runner.getFlushIntervalNanos();
+    }
+
+    @Override
     public boolean isConnected(NodeId peer) {
         return services.rpc().isConnected(peer);
     }
 
     @Override
-    public boolean sendFrame(NodeId peer, int shardIndex, FrameKind kind, byte[] frame) {
-        return runner.getPeerChannel().sendFrame(peer, shardIndex, kind, frame, frame.length);
+    public boolean sendFrame(NodeId peer, int shardIndex, FrameKind kind, ByteWriter frame) {
+        return runner.getPeerChannel().sendFrame(peer, shardIndex, kind, frame.getBuffer(), frame.getSize());
     }
 
     @Override

@@ -2,13 +2,13 @@ package io.twinsite.server.gateway;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.gateway.ForwardedFrames.Endpoint;
-import io.twinsite.server.gateway.ForwardedFrames.NumberedRequest;
-import io.twinsite.server.gateway.ForwardedFrames.NumberedResponse;
 import io.twinsite.shard.admission.RequestSizes;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
@@ -27,7 +27,8 @@ final class RequestForwarder {
     private final MemoryBudget budget;
     private final BiConsumer<DocumentCall, @Nullable Response> completer;
     private final Map<NodeId, Integer> shardCounts = new HashMap<>();
-    private final Map<Endpoint, List<NumberedRequest>> unsentRequests = new HashMap<>();
+    private final Map<Endpoint, List<ForwardedCall>> unsentCalls = new HashMap<>();
+    private final ByteWriter frame = new ByteWriter();
     private final Map<Long, ForwardedCall> callsById = new HashMap<>();
     private boolean isCheckScheduled;
 
@@ -35,6 +36,7 @@ final class RequestForwarder {
     private long nextId = ThreadLocalRandom.current().nextLong();
 
     private static final class ForwardedCall {
+        final long id;
         final DocumentCall call;
         final NodeId leader;
         final int partition;
@@ -45,7 +47,8 @@ final class RequestForwarder {
         @Nullable
         BooleanSupplier isLeaderLost;
 
-        ForwardedCall(DocumentCall call, NodeId leader, int partition) {
+        ForwardedCall(long id, DocumentCall call, NodeId leader, int partition) {
+            this.id = id;
             this.call = call;
             this.leader = leader;
             this.partition = partition;
@@ -70,25 +73,24 @@ final class RequestForwarder {
             completer.accept(call, null);
             return;
         }
-        var forwarded = new ForwardedCall(call, leader, partition);
+        var forwarded = new ForwardedCall(nextId++, call, leader, partition);
         budget.reserveBytes(forwarded.sizeBytes);
-        callsById.put(nextId, forwarded);
-        var endpoint = new Endpoint(leader, partition % shardCount);
-        List<NumberedRequest> requests = unsentRequests.computeIfAbsent(endpoint, _ -> new ArrayList<>());
-        requests.add(new NumberedRequest(nextId++, call.request()));
-        if (requests.size() == ForwardedFrames.MAX_ITEM_COUNT) {
-            sendFrame(endpoint, unsentRequests.remove(endpoint));
-        }
+        callsById.put(forwarded.id, forwarded);
+        unsentCalls
+                .computeIfAbsent(new Endpoint(leader, partition % shardCount), _ -> new ArrayList<>())
+                .add(forwarded);
     }
 
     void sendRequests() {
-        unsentRequests.forEach(this::sendFrame);
-        unsentRequests.clear();
+        unsentCalls.forEach(this::sendFrames);
+        unsentCalls.clear();
         scheduleCheck();
     }
 
-    void receiveResponses(List<NumberedResponse> responses) {
-        responses.forEach(response -> endCall(response.id(), response.response()));
+    void receiveResponses(ByteReader reader) {
+        while (reader.hasRemaining()) {
+            endCall(reader.readLong(), ForwardedFrames.readResponse(reader));
+        }
     }
 
     void onConnected(NodeId peer, int shardCount) {
@@ -96,17 +98,23 @@ final class RequestForwarder {
     }
 
     void onDisconnected(NodeId peer) {
-        Map.copyOf(callsById).forEach((id, forwarded) -> {
+        List.copyOf(callsById.values()).forEach(forwarded -> {
             if (forwarded.leader.equals(peer)) {
-                abandonCall(id, forwarded, "closed the connection");
+                abandonCall(forwarded, "closed the connection");
             }
         });
     }
 
-    private void sendFrame(Endpoint endpoint, List<NumberedRequest> requests) {
-        byte[] frame = RpcCodec.encodeValue(new ForwardedFrames.Requests(requests));
-        if (!host.sendFrame(endpoint.node(), endpoint.shardIndex(), FrameKind.FORWARDED_REQUESTS, frame)) {
-            requests.forEach(request -> endCall(request.id(), null));
+    private void sendFrames(Endpoint endpoint, List<ForwardedCall> calls) {
+        for (int startIndex = 0, endIndex = 0; startIndex < calls.size(); startIndex = endIndex) {
+            frame.clear();
+            for (; endIndex < calls.size() && frame.getSize() < ForwardedFrames.TARGET_FRAME_BYTES; endIndex++) {
+                frame.writeLong(calls.get(endIndex).id);
+                ForwardedFrames.writeRequest(frame, calls.get(endIndex).call.request());
+            }
+            if (!host.sendFrame(endpoint.node(), endpoint.shardIndex(), FrameKind.FORWARDED_REQUESTS, frame)) {
+                calls.subList(startIndex, endIndex).forEach(unsent -> endCall(unsent.id, null));
+            }
         }
     }
 
@@ -120,24 +128,24 @@ final class RequestForwarder {
 
     private void checkCalls() {
         isCheckScheduled = false;
-        Map.copyOf(callsById).forEach(this::checkCall);
+        List.copyOf(callsById.values()).forEach(this::checkCall);
         scheduleCheck();
     }
 
-    private void checkCall(long id, ForwardedCall forwarded) {
+    private void checkCall(ForwardedCall forwarded) {
         if (forwarded.isLeaderLost == null) {
             forwarded.isLeaderLost = host.watchLeader(forwarded.leader, forwarded.partition, forwarded.policy);
         }
         var timeout = forwarded.policy.callTimeout();
         if (forwarded.isLeaderLost.getAsBoolean()) {
-            abandonCall(id, forwarded, "lost leadership and did not answer");
+            abandonCall(forwarded, "lost leadership and did not answer");
         } else if (forwarded.checkCount++ >= timeout.toNanos() / LeaderRouter.LEADER_CHECK_INTERVAL.toNanos()) {
-            endCall(id, createFailure(forwarded, "did not answer: timeout_ms=" + timeout.toMillis()));
+            endCall(forwarded.id, createFailure(forwarded, "did not answer: timeout_ms=" + timeout.toMillis()));
         }
     }
 
-    private void abandonCall(long id, ForwardedCall forwarded, String reason) {
-        endCall(id, forwarded.policy.isIdempotent() ? null : createFailure(forwarded, reason));
+    private void abandonCall(ForwardedCall forwarded, String reason) {
+        endCall(forwarded.id, forwarded.policy.isIdempotent() ? null : createFailure(forwarded, reason));
     }
 
     private static Response createFailure(ForwardedCall forwarded, String reason) {

@@ -49,12 +49,8 @@ final class RpcCodec {
     }
 
     static <T> T decodeValue(byte[] bytes, int offset, Class<T> type) {
-        return decodeValue(bytes, offset, bytes.length - offset, type);
-    }
-
-    static <T> T decodeValue(byte[] bytes, int offset, int length, Class<T> type) {
         try {
-            return MAPPER.readValue(bytes, offset, length, type);
+            return MAPPER.readValue(bytes, offset, bytes.length - offset, type);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

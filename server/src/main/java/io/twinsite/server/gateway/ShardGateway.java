@@ -2,11 +2,11 @@ package io.twinsite.server.gateway;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.partition.api.Response;
 import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.gateway.ForwardedFrames.Endpoint;
-import io.twinsite.server.gateway.ForwardedFrames.NumberedRequest;
-import io.twinsite.server.gateway.ForwardedFrames.NumberedResponse;
 import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.server.peer.PeerConnection;
 import io.twinsite.server.peer.PeerListener;
@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardGateway implements PeerListener {
     private static final int QUEUE_CHUNK_LENGTH = 1024;
 
+    /** Covers the response to a write. */
+    private static final int RESPONSE_BYTES = 48;
+
     private final GatewayHost host;
     private final int partitionCount;
     private final LocalBatch localBatch;
@@ -38,11 +41,14 @@ final class ShardGateway implements PeerListener {
     private final Queue<DocumentCall> newCalls = new MpscUnboundedAtomicArrayQueue<>(QUEUE_CHUNK_LENGTH);
 
     private final AtomicBoolean isStartScheduled = new AtomicBoolean();
-    private final Runnable startTask = this::startCalls;
+    private final Runnable startTask = this::startCallsWhenDue;
     private final Runnable flushTask = this::flushResponses;
     private final Map<Executor, List<Runnable>> completionsByExecutor = new HashMap<>();
     private final Map<Endpoint, List<NumberedResponse>> responsesByEndpoint = new HashMap<>();
     private boolean isFlushScheduled;
+    private long lastStartNanos = Long.MIN_VALUE / 2;
+
+    private record NumberedResponse(long id, @Nullable Response response) {}
 
     ShardGateway(GatewayHost host, int partitionCount, MemoryBudget shardMemory) {
         this.host = host;
@@ -76,21 +82,34 @@ final class ShardGateway implements PeerListener {
     }
 
     void receiveFrame(Endpoint sender, FrameKind kind, byte[] buffer, int length) {
+        var reader = new ByteReader(buffer, 0, length);
         if (kind == FrameKind.FORWARDED_RESPONSES) {
-            forwarder.receiveResponses(RpcCodec.decodeValue(buffer, 0, length, ForwardedFrames.Responses.class)
-                    .items());
+            forwarder.receiveResponses(reader);
             return;
         }
-        for (NumberedRequest item : RpcCodec.decodeValue(buffer, 0, length, ForwardedFrames.Requests.class)
-                .items()) {
-            // The listener must not hold the body, because a write may wait for a lock.
-            long id = item.id();
-            localBatch.addRequest(item.request(), response -> addResponse(sender, new NumberedResponse(id, response)));
+        while (reader.hasRemaining()) {
+            long id = reader.readLong();
+            localBatch.addRequest(
+                    ForwardedFrames.readRequest(reader),
+                    response -> addResponse(sender, new NumberedResponse(id, response)));
         }
         localBatch.submitRequests();
     }
 
+    // While the shard is busy, the calls would wait for its next round anyway, and so they can share their frames.
+    private void startCallsWhenDue() {
+        long delayNanos = lastStartNanos
+                + host.getFlushIntervalNanos()
+                - host.getExecutor().ticker().nanoTime();
+        if (delayNanos > 0) {
+            var _ = host.getExecutor().schedule(this::startCalls, delayNanos, NANOSECONDS);
+        } else {
+            startCalls();
+        }
+    }
+
     private void startCalls() {
+        lastStartNanos = host.getExecutor().ticker().nanoTime();
         isStartScheduled.set(false);
         for (int remainingCount = newCalls.size(); remainingCount > 0; remainingCount--) {
             startCall(newCalls.remove());
@@ -140,17 +159,18 @@ final class ShardGateway implements PeerListener {
     }
 
     private void sendResponses(Endpoint endpoint, List<NumberedResponse> responses) {
-        for (int start = 0; start < responses.size(); start += ForwardedFrames.MAX_ITEM_COUNT) {
-            int end = Math.min(start + ForwardedFrames.MAX_ITEM_COUNT, responses.size());
-            sendResponseFrame(
-                    endpoint,
-                    RpcCodec.encodeValue(new ForwardedFrames.Responses(responses.subList(start, end))),
-                    ClusterRpc.RESPONSE_RETRY_COUNT);
+        for (int index = 0; index < responses.size(); ) {
+            var frame = new ByteWriter(RESPONSE_BYTES * (responses.size() - index));
+            for (; index < responses.size() && frame.getSize() < ForwardedFrames.TARGET_FRAME_BYTES; index++) {
+                frame.writeLong(responses.get(index).id());
+                ForwardedFrames.writeResponse(frame, responses.get(index).response());
+            }
+            sendResponseFrame(endpoint, frame, ClusterRpc.RESPONSE_RETRY_COUNT);
         }
     }
 
     // A full connection drains, and the other node would otherwise wait for its timeout.
-    private void sendResponseFrame(Endpoint endpoint, byte[] frame, long retryCount) {
+    private void sendResponseFrame(Endpoint endpoint, ByteWriter frame, long retryCount) {
         if (!host.sendFrame(endpoint.node(), endpoint.shardIndex(), FrameKind.FORWARDED_RESPONSES, frame)
                 && retryCount > 0
                 && host.isConnected(endpoint.node())) {

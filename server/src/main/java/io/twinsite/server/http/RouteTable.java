@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the routes of a request path. */
@@ -27,6 +28,11 @@ final class RouteTable {
                 }
             }
             return new Entry(route, literals, parameterNames);
+        }
+
+        @Nullable
+        String findResource() {
+            return literals.length > RESOURCE_INDEX ? literals[RESOURCE_INDEX] : null;
         }
 
         boolean matchesSegments(String[] segments) {
@@ -53,10 +59,22 @@ final class RouteTable {
         }
     }
 
+    /** The segment that tells most routes apart, as in {@code /v1/documents}. */
+    private static final int RESOURCE_INDEX = 2;
+
     private final List<Entry> entries;
+    private final Map<String, List<Entry>> entriesByResource = new HashMap<>();
 
     RouteTable(List<Route> routes) {
         entries = routes.stream().map(Entry::fromRoute).toList();
+        entries.stream()
+                .map(Entry::findResource)
+                .filter(Objects::nonNull)
+                .forEach(resource -> entriesByResource.put(
+                        resource,
+                        entries.stream()
+                                .filter(entry -> entry.findResource() == null || resource.equals(entry.findResource()))
+                                .toList()));
     }
 
     /** Returns one match for each method that {@code rawPath} supports. A literal path overrides a template. */
@@ -64,7 +82,9 @@ final class RouteTable {
         String[] segments = rawPath.split("/", -1);
         var matches = new ArrayList<Match>();
         boolean hasLiteralMatch = false;
-        for (Entry entry : entries) {
+        for (Entry entry : segments.length > RESOURCE_INDEX
+                ? entriesByResource.getOrDefault(segments[RESOURCE_INDEX], entries)
+                : entries) {
             if (entry.matchesSegments(segments)) {
                 var match = new Match(entry.route(), entry.extractParameters(segments));
                 hasLiteralMatch |= match.pathParameters().isEmpty();

@@ -7,6 +7,7 @@ import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.VectorJson;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.protocol.kv.KvStatus;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -57,8 +58,9 @@ final class VirtualAttributes {
     /** Returns null unless {@code names} is the path of the version alone, which an importer reads after each conflict. */
     static byte @Nullable [] findVersionJson(List<String> names, Response.Found found) {
         return names.equals(VERSION_PATH)
-                ? ApiJson.toBytes(
-                        VersionJson.fromVersion(found.document().metadata().version()))
+                ? VersionJson.fromVersion(found.document().metadata().version())
+                        .toJsonText()
+                        .getBytes(StandardCharsets.UTF_8)
                 : null;
     }
 

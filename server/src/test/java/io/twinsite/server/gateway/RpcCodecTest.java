@@ -3,6 +3,8 @@ package io.twinsite.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -77,6 +79,20 @@ class RpcCodecTest {
                     .usingRecursiveComparison()
                     .withStrictTypeChecking()
                     .isEqualTo(value);
+            assertThat(copyThroughForwardedFrame(value))
+                    .usingRecursiveComparison()
+                    .withStrictTypeChecking()
+                    .isEqualTo(value);
         }
+    }
+
+    private static Object copyThroughForwardedFrame(Object value) {
+        var writer = new ByteWriter();
+        if (value instanceof Request request) {
+            ForwardedFrames.writeRequest(writer, request);
+            return ForwardedFrames.readRequest(new ByteReader(writer.toByteArray()));
+        }
+        ForwardedFrames.writeResponse(writer, (Response) value);
+        return ForwardedFrames.readResponse(new ByteReader(writer.toByteArray()));
     }
 }

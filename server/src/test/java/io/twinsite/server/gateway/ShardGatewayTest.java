@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.EventExecutor;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
@@ -71,6 +72,22 @@ class ShardGatewayTest {
         IntStream.range(0, 20)
                 .forEach(index ->
                         assertThat(results.get(index)).isCompletedWithValue(Optional.of(createWritten(index))));
+    }
+
+    @Test
+    void joinsCallsWithinIntervalOfBusyShard() {
+        origin.flushIntervalNanos = MILLISECONDS.toNanos(100);
+        for (int index = 0; index < 5; index++) {
+            var _ = origin.submitCall(new Request.Write(KEY, new Update.Delete(), Condition.EXISTS));
+            loop.runPendingTasks();
+        }
+        assertThat(leader.requests).hasSize(1);
+
+        advanceTime(Duration.ofMillis(100));
+
+        assertThat(leader.requests).hasSize(5);
+        assertThat(origin.sentFrameCount).isEqualTo(2);
+        origin.gateway.onDisconnected(leader.getSelf());
     }
 
     @Test
@@ -193,6 +210,7 @@ class ShardGatewayTest {
         final List<Request> requests = new ArrayList<>();
         final List<Consumer<Response>> callbacks = new ArrayList<>();
         int sentFrameCount;
+        long flushIntervalNanos;
         boolean isConnectionFull;
         boolean isLeaderLost;
         boolean isDocumentLarge;
@@ -234,16 +252,22 @@ class ShardGatewayTest {
         }
 
         @Override
+        public long getFlushIntervalNanos() {
+            return flushIntervalNanos;
+        }
+
+        @Override
         public boolean isConnected(NodeId peer) {
             return true;
         }
 
         @Override
-        public boolean sendFrame(NodeId peer, int shardIndex, FrameKind kind, byte[] frame) {
+        public boolean sendFrame(NodeId peer, int shardIndex, FrameKind kind, ByteWriter writer) {
             if (isConnectionFull) {
                 return false;
             }
             sentFrameCount++;
+            byte[] frame = writer.toByteArray();
             Node target = peer.equals(leader.getSelf()) ? leader : origin;
             getExecutor()
                     .execute(() -> target.gateway.receiveFrame(new Endpoint(getSelf(), 0), kind, frame, frame.length));
