@@ -6,6 +6,7 @@ import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import { SITES } from "../history.js";
 import { HttpClient } from "../record/http-client.js";
 
 export const LAUNCHER = fileURLToPath(new URL("../../../bin/twinsite", import.meta.url));
@@ -105,6 +106,29 @@ export class Cluster {
       leaders = await this.#readLeaders();
       await sleep(LEADER_STABILITY_MILLIS);
     } while (leaders !== (await this.#readLeaders()));
+  }
+
+  /** Waits until no leader has a tombstone, so that no purge changes a document between two later reads. */
+  async waitUntilTombstonesPurged() {
+    const deadline = performance.now() + STATUS_TIMEOUT_MILLIS;
+    let tombstoneCounts;
+    do {
+      if (performance.now() > deadline) {
+        throw new Error(`timed out waiting for the purge: tombstone_counts=${tombstoneCounts}`);
+      }
+      // The metric covers only the partitions that have a leader.
+      await this.waitForAlerts(NO_ALERTS);
+      tombstoneCounts = await Promise.all(SITES.flatMap((site) => this.#readTombstoneCounts(site)));
+    } while (tombstoneCounts.some((count) => count !== 0));
+  }
+
+  /** @param {Site} site */
+  #readTombstoneCounts(site) {
+    const endpoint = this.getEndpoint(site, "monitor");
+    return endpoint.nodes.map(async (node) => {
+      const { body } = await new HttpClient({ ...endpoint, nodes: [node] }).sendRequest("GET", "/metrics");
+      return Number(/^twinsite_tombstones\{.*\} (\S+)$/m.exec(body)?.[1]);
+    });
   }
 
   /**

@@ -129,7 +129,7 @@ export async function purgeTombstones(recorder) {
     await recorder.recordFault(name, "link", () => LINK_FAULTS[name](recorder, random.pickItem(SITES)));
   }
   await Promise.all(SITES.map((site) => recorder.stopWorkload(site)));
-  await sleep(TOMBSTONE_RETENTION_MILLIS + 2 * STEP_MILLIS);
+  await cluster.waitUntilTombstonesPurged();
 }
 
 /**
