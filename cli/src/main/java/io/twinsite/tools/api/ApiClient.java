@@ -11,7 +11,6 @@ import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.Problem;
-import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.tls.TlsContexts;
 import io.twinsite.tools.ToolException;
 import java.io.BufferedReader;
@@ -31,7 +30,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,21 +96,6 @@ public final class ApiClient implements AutoCloseable {
     /** Returns the decoded body of a successful response, or throws {@link ApiException}. */
     public <T> T fetchJson(ApiRequest request, Class<T> type) {
         return ApiJson.fromBytes(fetchBytes(request), type);
-    }
-
-    /** Repeats {@code call} at the next node while it is refused as invalid, as by a release that lacks one of its parameters. */
-    public <T> T callUpgradedNode(Supplier<T> call) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            int attemptedIndex = endpointIndex;
-            try {
-                return call.get();
-            } catch (ApiException e) {
-                if (e.getCode() != ProblemCode.INVALID_REQUEST || attemptCount == endpoints.size()) {
-                    throw e;
-                }
-                endpointIndex = (attemptedIndex + 1) % endpoints.size();
-            }
-        }
     }
 
     /** Passes each record of a JSON Lines response to {@code consumer} as it arrives, and returns the last. */

@@ -146,10 +146,10 @@ final class ConflictsCommand {
             @Mixin OutputOptions output)
             throws IOException {
         try (var client = site.connectToSite(clusterOptions)) {
-            var preview = client.callUpgradedNode(() -> client.fetchJson(
+            var preview = client.fetchJson(
                     cas.addCondition(otherSite.addParameter(ApiRequest.post(ApiPaths.CONFLICT_RESTORE, id)))
                             .setParameter("dry_run", true),
-                    ConflictRestoreResult.class));
+                    ConflictRestoreResult.class);
             var replaced = ReplacedDocument.fromPreview(preview, file);
             confirmation.confirmAction("This replaces the current document at both sites with the losing write. "
                     + replaced.describeRetention());

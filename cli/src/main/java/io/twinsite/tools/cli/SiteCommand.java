@@ -106,7 +106,7 @@ final class SiteCommand {
             @Mixin OutputOptions output) {
         try (ApiClient client = connectToSite(site)) {
             ClockSummary clocks = fetchStatus(client).getSite(site).clocks();
-            Long stepMillis = clocks == null ? null : clocks.stepMillis();
+            Long stepMillis = clocks.stepMillis();
             if (stepMillis == null) {
                 throw new ToolException("no majority of the site's clocks is known to agree: site=" + site);
             }

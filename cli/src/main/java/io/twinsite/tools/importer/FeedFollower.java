@@ -105,8 +105,7 @@ final class FeedFollower implements AutoCloseable {
         var request =
                 ApiRequest.get(ApiPaths.CHANGES).setParameter("kinds", "start").setParameter("cursor", "now");
         try (var client = ApiClient.forSite(cluster, settings.site())) {
-            client.callUpgradedNode(() -> client.streamJsonLines(
-                    request, ChangeJson.class, line -> cursors.put(line.partition(), line.cursor())));
+            client.streamJsonLines(request, ChangeJson.class, line -> cursors.put(line.partition(), line.cursor()));
         }
     }
 

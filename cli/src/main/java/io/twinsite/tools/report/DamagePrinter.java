@@ -50,11 +50,8 @@ public final class DamagePrinter {
         }
     }
 
-    // The list is null if a node before 0.2.0 reported the status.
     private static Stream<LostDocumentJson> streamLostDocuments(List<SiteStatus> sites) {
-        return sites.stream()
-                .flatMap(site -> Stream.ofNullable(site.lostDocuments()))
-                .flatMap(List::stream);
+        return sites.stream().flatMap(site -> site.lostDocuments().stream());
     }
 
     private static void addNodeRow(Table table, NodeStatus node) {

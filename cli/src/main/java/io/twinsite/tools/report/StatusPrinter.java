@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Prints the cluster's status, alerts first. */
 public final class StatusPrinter {
@@ -166,10 +165,8 @@ public final class StatusPrinter {
                 : formatConstant(node.memberState());
     }
 
-    private static String formatFutureVersions(@Nullable ClockSummary clocks) {
-        return clocks == null || clocks.futureVersionCount() == null
-                ? UNKNOWN
-                : formatCount(clocks.futureVersionCount());
+    private static String formatFutureVersions(ClockSummary clocks) {
+        return clocks.futureVersionCount() == null ? UNKNOWN : formatCount(clocks.futureVersionCount());
     }
 
     private static String formatFigure(SiteStatus site, long value, LongFunction<String> formatter) {

@@ -44,7 +44,7 @@ public final class SitePages implements PageSource, AutoCloseable {
                     .forEach(summary ->
                             leadersByPartition.put(summary.partition(), requireNonNullElse(summary.leader(), "")));
         }
-        // A node of release 0.2.0 lists none if the status reports of its site are late.
+        // A scan of no partitions would pass for an empty site.
         if (leadersByPartition.isEmpty()) {
             throw new ToolException("the site did not report its partitions; run the command again: site=" + site);
         }

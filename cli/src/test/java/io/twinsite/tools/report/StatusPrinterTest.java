@@ -3,6 +3,7 @@ package io.twinsite.tools.report;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.protocol.http.ClockSummary;
 import io.twinsite.protocol.http.ClusterStatus;
 import io.twinsite.protocol.http.MemberState;
 import io.twinsite.protocol.http.NodeStatus;
@@ -31,7 +32,21 @@ class StatusPrinterTest {
         var replication = new ReplicationSummary(
                 ReplicationSummary.LinkState.CONNECTED, true, 0, 0, 0, 0, 0, 0, 0, null, null, null);
         var site = new SiteStatus(
-                "east", true, 1, 1, 0, 0, 0, 0, 0, replication, null, 0, List.of(), List.of(), List.of(node));
+                "east",
+                true,
+                1,
+                1,
+                0,
+                0,
+                0,
+                0,
+                0,
+                replication,
+                new ClockSummary(null, null, null),
+                0,
+                List.of(),
+                List.of(),
+                List.of(node));
 
         String output = captureOutput(new ClusterStatus("east-1", false, List.of(), List.of(site)));
 

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param processCpuMillis user and system CPU time since the process started
  * @param linkSentBytes replication bytes sent to the other site since the process started
  * @param linkReceivedBytes replication bytes received from the other site since the process started
- * @param integrity null if the node is unreachable or runs a release before 0.2.0
- * @param memberState null in a report of a release before 0.3.0
+ * @param integrity null if the node is unreachable
+ * @param memberState null if the reporting node does not know it
  * @param unhealthy whether the node hands over its leaderships because it is slower or more cut off than its peers
  */
 public record NodeStatus(

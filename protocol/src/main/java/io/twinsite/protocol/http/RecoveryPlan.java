@@ -25,10 +25,5 @@ public record RecoveryPlan(
      * @param losses descriptions of what the source has lost to damage
      */
     public record PartitionRecovery(
-            int partition, String source, int survivorCount, boolean empty, List<String> losses) {
-        public PartitionRecovery {
-            // Releases before 0.2.0 omit the field.
-            losses = losses == null ? List.of() : losses;
-        }
-    }
+            int partition, String source, int survivorCount, boolean empty, List<String> losses) {}
 }

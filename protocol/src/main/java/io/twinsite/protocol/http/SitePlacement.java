@@ -1,7 +1,6 @@
 package io.twinsite.protocol.http;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -23,14 +22,6 @@ public record SitePlacement(
         List<String> nodesWithPendingSalvage,
         List<String> nodesWithQueuedWrites,
         List<String> unreadableSalvageFiles) {
-    public SitePlacement {
-        // A response from release 0.2.0 or earlier lacks these components.
-        nodesWithoutSpace = Objects.requireNonNullElse(nodesWithoutSpace, List.of());
-        nodesWithPendingSalvage = Objects.requireNonNullElse(nodesWithPendingSalvage, List.of());
-        nodesWithQueuedWrites = Objects.requireNonNullElse(nodesWithQueuedWrites, List.of());
-        unreadableSalvageFiles = Objects.requireNonNullElse(unreadableSalvageFiles, List.of());
-    }
-
     /** One present or former node. */
     public record NodePlacement(
             String name, String rack, MemberState state, boolean reachable, int replicaCount, int leaderCount) {}

@@ -1,7 +1,6 @@
 package io.twinsite.protocol.http;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one site. Counts cover the partitions whose leaders answered.
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param waitingPartitionCount the partitions that started empty and wait for the other site
  * @param conflictCount the records in this site's conflict log
  * @param replication the stream from this site to the other
- * @param clocks null if a node before 0.2.0 reported the status
  * @param lostDocuments the first of the {@code lostDocumentCount} documents that are known to have no intact copy
  * @param worstPartitions partitions that do not serve, then those with the highest lag
  */
@@ -26,7 +24,7 @@ public record SiteStatus(
         long deferredWriteCount,
         long conflictCount,
         ReplicationSummary replication,
-        @Nullable ClockSummary clocks,
+        ClockSummary clocks,
         int lostDocumentCount,
         List<LostDocumentJson> lostDocuments,
         List<PartitionSummary> worstPartitions,

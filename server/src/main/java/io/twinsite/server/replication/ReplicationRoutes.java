@@ -79,7 +79,7 @@ public final class ReplicationRoutes {
                         "a rebuild needs replication to be resumed: site=%s, paused_partition_count=%d"
                                 .formatted(checkedSite.getName(), pausedCount));
             }
-            int fullCount = countStreams(reports, stream -> Boolean.TRUE.equals(stream.diskFull()));
+            int fullCount = countStreams(reports, StreamCommands.StreamSummary::diskFull);
             if (checkedSite == site && fullCount > 0) {
                 throw new ApiException(
                         ProblemCode.INVALID_STATE,

@@ -16,7 +16,6 @@ import io.twinsite.server.node.NodeServices;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Runs stream commands and queries at the leaders of all of a site's partitions. Every command is idempotent. */
 final class StreamCommands {
@@ -43,11 +42,7 @@ final class StreamCommands {
 
     record Selection(List<Integer> partitions) {}
 
-    /** {@code diskFull} is absent from the answers of nodes up to 0.2.0. */
-    record StreamSummary(
-            RecoveryState recoveryState,
-            boolean paused,
-            @Nullable Boolean diskFull) {}
+    record StreamSummary(RecoveryState recoveryState, boolean paused, boolean diskFull) {}
 
     record StreamReport(List<Integer> partitions, List<StreamSummary> streams) implements LeaderRouter.PartialResult {}
 

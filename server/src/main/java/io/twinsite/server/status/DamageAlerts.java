@@ -35,10 +35,7 @@ final class DamageAlerts {
                                             .toList()));
         }
         for (NodeReport node : site.getNodeReports()) {
-            NodeIntegrity integrity = DamageSummaries.summarizeNode(node);
-            if (integrity != null) {
-                checkNode(node.node(), integrity, alerts);
-            }
+            checkNode(node.node(), DamageSummaries.summarizeNode(node), alerts);
         }
     }
 

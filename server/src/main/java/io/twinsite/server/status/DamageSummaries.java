@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Combines the shards' reports of damage. */
 final class DamageSummaries {
@@ -30,28 +29,20 @@ final class DamageSummaries {
                 toScrubStatus(ScrubStatus.Target.WAL, storage.getWalScrubProgress()));
     }
 
-    /** Returns null for a node before 0.2.0. */
-    static @Nullable NodeIntegrity summarizeNode(NodeReport node) {
-        List<ScrubStatus> scrubs = node.resources().scrubs();
-        return scrubs == null
-                ? null
-                : new NodeIntegrity(
-                        node.streamDamage()
-                                .mapToInt(damage -> damage.records().damagedRecordCount())
-                                .sum(),
-                        node.streamDamage()
-                                .mapToLong(damage -> damage.records().repairedRecordCount())
-                                .sum(),
-                        countLostRecords(node),
-                        node.streamDamage()
-                                .mapToInt(ShardDamage::damagedReplicaCount)
-                                .sum(),
-                        node.streamDamage()
-                                .mapToLong(ShardDamage::repairedReplicaCount)
-                                .sum(),
-                        node.resources().quarantinedData(),
-                        node.resources().salvagedFileCount(),
-                        scrubs);
+    static NodeIntegrity summarizeNode(NodeReport node) {
+        return new NodeIntegrity(
+                node.streamDamage()
+                        .mapToInt(damage -> damage.records().damagedRecordCount())
+                        .sum(),
+                node.streamDamage()
+                        .mapToLong(damage -> damage.records().repairedRecordCount())
+                        .sum(),
+                countLostRecords(node),
+                node.streamDamage().mapToInt(ShardDamage::damagedReplicaCount).sum(),
+                node.streamDamage().mapToLong(ShardDamage::repairedReplicaCount).sum(),
+                node.resources().quarantinedData(),
+                node.resources().salvagedFileCount(),
+                node.resources().scrubs());
     }
 
     /** Returns a lower bound if a shard has more lost documents than it lists. */

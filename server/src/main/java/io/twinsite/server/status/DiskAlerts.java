@@ -11,22 +11,19 @@ final class DiskAlerts {
     private DiskAlerts() {}
 
     static boolean isDiskFull(NodeReport node) {
-        NodeReport.DiskState disk = node.resources().disk();
-        return disk != null && disk.full();
+        return node.resources().disk().full();
     }
 
     static void addAlerts(SiteReport site, SiteAlerts alerts) {
         for (NodeReport node : site.getNodeReports()) {
             NodeReport.Resources resources = node.resources();
             NodeReport.DiskState disk = resources.disk();
-            if (disk != null && disk.full()) {
+            if (disk.full()) {
                 alerts.addAlert(
                         Cause.DISK_FULL,
                         "the disk of %s is full: free_bytes=%d, reserve_bytes=%d"
                                 .formatted(node.node(), resources.diskFreeBytes(), disk.reserveBytes()));
-            } else if (disk != null
-                    && disk.secondsUntilFull() != null
-                    && disk.secondsUntilFull() < DISK_WARNING_SECONDS) {
+            } else if (disk.secondsUntilFull() != null && disk.secondsUntilFull() < DISK_WARNING_SECONDS) {
                 alerts.addAlert(
                         Cause.DISK_LOW,
                         "the disk of %s is filling: remaining_seconds=%d, free_bytes=%d"

@@ -11,7 +11,6 @@ import io.twinsite.shard.health.HealthReason;
 import io.twinsite.shard.health.Latencies;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,7 +33,7 @@ final class NodeMetrics {
         node.addClockMetrics();
         node.addStoreMetrics();
         new ReplicationMetrics(report, metrics).addMetrics();
-        DamageMetrics.addMetrics(Objects.requireNonNull(DamageSummaries.summarizeNode(report)), metrics);
+        DamageMetrics.addMetrics(DamageSummaries.summarizeNode(report), metrics);
         return metrics.buildSnapshots();
     }
 
@@ -94,14 +93,11 @@ final class NodeMetrics {
         metrics.addGauge("disk_free_bytes", "Free space for the data directory.", status.diskFreeBytes());
         metrics.addGauge("disk_size_bytes", "Size of the data directory's file system.", status.diskTotalBytes());
         NodeReport.DiskState disk = report.resources().disk();
-        if (disk != null) {
-            metrics.addGauge(
-                    "disk_reserve_bytes", "Free space below which the disk counts as full.", disk.reserveBytes());
-            metrics.addGauge(
-                    "disk_time_until_full_seconds",
-                    "Estimated time until the disk is full; 0 if it is, and NaN without an estimate.",
-                    disk.secondsUntilFull());
-        }
+        metrics.addGauge("disk_reserve_bytes", "Free space below which the disk counts as full.", disk.reserveBytes());
+        metrics.addGauge(
+                "disk_time_until_full_seconds",
+                "Estimated time until the disk is full; 0 if it is, and NaN without an estimate.",
+                disk.secondsUntilFull());
         metrics.addGauge(
                 "engine_size_bytes",
                 "Disk space of the document engine.",

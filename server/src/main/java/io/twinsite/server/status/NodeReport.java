@@ -8,26 +8,20 @@ import io.twinsite.replicator.api.ReplicatorStatus.StreamStatus;
 import io.twinsite.shard.clock.ClockStatus;
 import io.twinsite.shard.peer.NodeId;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's state at one instant. */
 public record NodeReport(NodeId node, Resources resources, Rates rates, List<ShardReport> shards) {
     /**
-     * How close a disk is to its reserve. Nodes before 0.2.0 do not report it.
+     * How close a disk is to its reserve.
      *
      * @param secondsUntilFull null if there is no estimate
      */
     public record DiskState(
             boolean full, long reserveBytes, @Nullable Long secondsUntilFull) {}
 
-    /**
-     * The state of the process and its disk.
-     *
-     * @param clusterVersion 0 before 0.2.0, which knows only version 1
-     * @param scrubs null before 0.2.0
-     */
+    /** The state of the process and its disk. */
     public record Resources(
             String version,
             int clusterVersion,
@@ -40,8 +34,8 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
             long walBytes,
             long walRetainedBytes,
             long backlogBudgetBytes,
-            @Nullable DiskState disk,
-            @Nullable List<ScrubStatus> scrubs,
+            DiskState disk,
+            List<ScrubStatus> scrubs,
             boolean quarantinedData,
             int salvagedFileCount) {}
 
@@ -69,11 +63,11 @@ public record NodeReport(NodeId node, Resources resources, Rates rates, List<Sha
     }
 
     Stream<ClockStatus> streamClocks() {
-        return shards.stream().map(ShardReport::clocks).filter(Objects::nonNull);
+        return shards.stream().map(ShardReport::clocks);
     }
 
     Stream<ShardDamage> streamDamage() {
-        return shards.stream().map(ShardReport::damage).filter(Objects::nonNull);
+        return shards.stream().map(ShardReport::damage);
     }
 
     long sumBacklogBytes() {

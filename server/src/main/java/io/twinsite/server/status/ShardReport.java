@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * @param waitingReplicaCount the replicas, followers too, whose partition started empty and waits for the other site
  * @param budgetUsedBytes what counts against the backlog's disk budget: the mutation logs of followers too
  * @param clockSkewMillis this node's clock minus the time of its site
- * @param clocks null before 0.2.0, as is {@code damage}
  */
 public record ShardReport(
         List<LedPartition> ledPartitions,
@@ -36,8 +35,8 @@ public record ShardReport(
         Map<StoreCounter, Long> counters,
         long budgetUsedBytes,
         long clockSkewMillis,
-        @Nullable ClockStatus clocks,
-        @Nullable ShardDamage damage) {
+        ClockStatus clocks,
+        ShardDamage damage) {
     /**
      * A partition that the shard leads.
      *

@@ -5,7 +5,6 @@ import io.twinsite.partition.api.LostRecord;
 import io.twinsite.shard.peer.NodeId;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +43,8 @@ interface ReplicaAccess {
      *
      * @param end the query's end, or less if the range held too much for one call
      * @param bucketDigests the sum of the key digests in each bucket
-     * @param suspended whether the call's time ended before the range did. Nodes before 0.2.0 never set it; they ignore
-     *     it and take {@code end} as the end of the range, which is correct too
-     * @param lostRecords the documents that the digests omit; absent from the answers of nodes before 0.2.0
+     * @param suspended whether the call's time ended before the range did
+     * @param lostRecords the documents that the digests omit
      */
     record RangeDigest(
             long end,
@@ -56,10 +54,6 @@ interface ReplicaAccess {
             long byteCount,
             boolean suspended,
             List<LostRecord> lostRecords) {
-
-        public RangeDigest {
-            lostRecords = Objects.requireNonNullElse(lostRecords, List.of());
-        }
 
         RangeDigest(long end, int keyCount, long[] bucketDigests, List<KeyDigest> listedKeys) {
             this(end, keyCount, bucketDigests, listedKeys, 0, false, List.of());

@@ -17,8 +17,6 @@ import io.twinsite.bench.workload.KeySpace;
 import io.twinsite.bench.workload.Workload;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.config.Sites;
-import io.twinsite.protocol.http.ProblemCode;
-import io.twinsite.tools.api.ApiException;
 import io.twinsite.tools.importer.Importer;
 import io.twinsite.tools.importer.ImporterSettings;
 import io.twinsite.tools.local.LocalCluster;
@@ -167,17 +165,8 @@ public final class ScenarioRun {
         for (String site : Sites.NAMES) {
             var share = options.getClientSettings().share();
             ClusterFile cluster = clusterFile.rotateNodes(share.index(), share.count());
-            try {
-                importers.add(new Importer(
-                        cluster, new ImporterSettings(site, share, /* startsAtEnd= */ true, rewritesBody, delay)));
-            } catch (ApiException refusal) {
-                if (refusal.getCode() != ProblemCode.INVALID_REQUEST) {
-                    throw refusal;
-                }
-                // An upgrade test begins on a release that cannot name the end of its feed.
-                importers.add(new Importer(
-                        cluster, new ImporterSettings(site, share, /* startsAtEnd= */ false, rewritesBody, delay)));
-            }
+            importers.add(new Importer(
+                    cluster, new ImporterSettings(site, share, /* startsAtEnd= */ true, rewritesBody, delay)));
         }
     }
 
