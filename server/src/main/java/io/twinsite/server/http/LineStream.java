@@ -147,7 +147,9 @@ public final class LineStream {
             channel.writeAndFlush(new DefaultHttpContent(chunk.retainedSlice()))
                     .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
                     .awaitUninterruptibly();
-            chunk.clear().capacity(Math.min(chunk.capacity(), 2 * CHUNK_BYTES));
+            // A stream that fills its chunks keeps the room for a large page beyond them.
+            int retainedBytes = (chunk.readableBytes() >= CHUNK_BYTES ? 8 : 2) * CHUNK_BYTES;
+            chunk.clear().capacity(Math.min(chunk.capacity(), retainedBytes));
         }
     }
 }

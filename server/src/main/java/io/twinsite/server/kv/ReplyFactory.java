@@ -8,10 +8,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.twinsite.protocol.kv.KvFrame;
+import java.util.Arrays;
 
 /** Creates the response to one request, without retaining that request's body. */
 record ReplyFactory(int opcode, int opaque) {
-    private static final int JSON_OVERHEAD_CHARS = 32;
+    private static final byte[] ERROR_PREFIX = "{\"error\":{\"context\":\"".getBytes(UTF_8);
+    private static final byte[] ERROR_SUFFIX = "\"}}".getBytes(UTF_8);
 
     KvFrame createResponse(int status, long cas, byte[] extras, byte[] value) {
         return new KvFrame(RESPONSE, opcode, DATATYPE_RAW, status, opaque, cas, NO_BYTES, extras, NO_BYTES, value);
@@ -32,8 +34,25 @@ record ReplyFactory(int opcode, int opaque) {
     /** Returns a response that carries {@code message} in the protocol's extended error format. */
     KvFrame createError(int status, String message) {
         // An overloaded shard sends several errors per admitted request, and an ObjectMapper is too slow for that.
-        var json = new StringBuilder(message.length() + JSON_OVERHEAD_CHARS).append("{\"error\":{\"context\":\"");
-        JsonStringEncoder.getInstance().quoteAsString(message, json);
-        return createJsonResponse(status, json.append("\"}}").toString().getBytes(UTF_8));
+        byte[] text = isPlainText(message)
+                ? null
+                : new String(JsonStringEncoder.getInstance().quoteAsString(message)).getBytes(UTF_8);
+        int textBytes = text == null ? message.length() : text.length;
+        byte[] json = Arrays.copyOf(ERROR_PREFIX, ERROR_PREFIX.length + textBytes + ERROR_SUFFIX.length);
+        for (int index = 0; index < textBytes; index++) {
+            json[ERROR_PREFIX.length + index] = text == null ? (byte) message.charAt(index) : text[index];
+        }
+        System.arraycopy(ERROR_SUFFIX, 0, json, ERROR_PREFIX.length + textBytes, ERROR_SUFFIX.length);
+        return createJsonResponse(status, json);
+    }
+
+    private static boolean isPlainText(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character < ' ' || character > '~' || character == '"' || character == '\\') {
+                return false;
+            }
+        }
+        return true;
     }
 }

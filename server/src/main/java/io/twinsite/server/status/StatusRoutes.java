@@ -7,6 +7,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.twinsite.model.Site;
 import io.twinsite.protocol.http.Alert;
 import io.twinsite.protocol.http.ApiPaths;
@@ -113,14 +114,22 @@ public final class StatusRoutes {
                 .toList()));
     }
 
+    // On a virtual thread, the library's BufferedWriter grows by one write at a time, which allocates 8 MB.
     private ApiResponse getMetrics() {
+        MetricSnapshots snapshots = registry.scrape();
+        return ApiResponse.ofBytes(
+                PrometheusTextFormatWriter.CONTENT_TYPE,
+                CompletableFuture.supplyAsync(() -> formatMetrics(snapshots)).join());
+    }
+
+    private static byte[] formatMetrics(MetricSnapshots snapshots) {
         var text = new ByteArrayOutputStream();
         try {
-            PrometheusTextFormatWriter.create().write(text, registry.scrape());
+            PrometheusTextFormatWriter.create().write(text, snapshots);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        return ApiResponse.ofBytes(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+        return text.toByteArray();
     }
 
     private List<Site> parseScope(ApiRequest request) {
