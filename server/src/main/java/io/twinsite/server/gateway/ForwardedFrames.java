@@ -8,6 +8,7 @@ import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Expiry;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
@@ -49,7 +50,13 @@ final class ForwardedFrames {
     // The patterns name every component, so that a new one cannot be omitted.
     static void writeRequest(ByteWriter writer, Request request) {
         switch (request) {
-            case Request.Write(Key key, Update.Put(int flags, byte[] body), Condition condition, boolean isAsync) -> {
+            case Request.Write(
+                    Key key,
+                    Update.Put(int flags, byte[] body),
+                    Condition condition,
+                    boolean isAsync,
+                    Expiry(long millis, boolean relative, boolean preserving),
+                    boolean returnsDocument) -> {
                 writer.writeByte(PUT_TAG);
                 key.writeTo(writer);
                 writer.writeInt(flags);
@@ -57,6 +64,10 @@ final class ForwardedFrames {
                 writer.writeByte(CONDITION_KINDS.indexOf(condition.kind()));
                 writer.writeLong(condition.cas());
                 writer.writeBoolean(isAsync);
+                writer.writeVarLong(millis);
+                writer.writeBoolean(relative);
+                writer.writeBoolean(preserving);
+                writer.writeBoolean(returnsDocument);
             }
             case Request.Get(Key key, boolean includeBody, boolean omitsAttributes) -> {
                 writer.writeByte(GET_TAG);
@@ -76,6 +87,8 @@ final class ForwardedFrames {
                         Key.readFrom(reader),
                         new Update.Put(reader.readInt(), reader.readBytes()),
                         new Condition(CONDITION_KINDS.get(reader.readByte()), reader.readLong()),
+                        reader.readBoolean(),
+                        new Expiry(reader.readVarLong(), reader.readBoolean(), reader.readBoolean()),
                         reader.readBoolean());
             case GET_TAG -> new Request.Get(Key.readFrom(reader), reader.readBoolean(), reader.readBoolean());
             default -> readGeneralForm(reader, tag, Request.class);

@@ -15,6 +15,7 @@ import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Expiry;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
@@ -36,6 +37,13 @@ class RpcCodecTest {
                         new Request.Get(KEY, true),
                         new Request.Write(
                                 KEY, new Update.Put(-1, new byte[] {-1, 0}), Condition.ofCas(Long.MIN_VALUE), true),
+                        new Request.Write(
+                                KEY,
+                                new Update.Put(0, new byte[0]),
+                                Condition.ABSENT,
+                                false,
+                                Expiry.ofDuration(5000),
+                                true),
                         new Request.Write(KEY, new Update.Delete(), Condition.EXISTS),
                         new Request.Write(
                                 KEY,
