@@ -15,6 +15,7 @@
     <module>core/storage</module>
     <module>core/storage-testing</module>
     <module>core/partition</module>
+    <module>core/recovery</module>
     <module>core/replicator</module>
     <module>core/shard</module>
     <module>protocol</module>

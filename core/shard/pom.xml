@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.twinsite</groupId>
-      <artifactId>twinsite-partition</artifactId>
+      <artifactId>twinsite-recovery</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

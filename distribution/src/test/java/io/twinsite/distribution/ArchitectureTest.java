@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Enforces the module dependency table, acyclic packages, and that the simulated modules are deterministic. */
 class ArchitectureTest {
-    private static final String DETERMINISTIC_MODULES = "model scheduler raft partition replicator shard";
+    private static final String DETERMINISTIC_MODULES = "model scheduler raft partition recovery replicator shard";
     private static final Pattern NONDETERMINISTIC_CALL = Pattern.compile("""
             java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode).*
             | java\\.time\\.\\w+\\.now\\(\\)
@@ -44,10 +44,11 @@ class ArchitectureTest {
             raft       | model scheduler
             storage    | model files
             partition  | model scheduler raft storage
+            recovery   | model scheduler raft storage partition
             replicator | model scheduler
-            shard      | model scheduler raft storage partition replicator
+            shard      | model scheduler raft storage partition recovery replicator
             protocol   | model files
-            server     | model scheduler files raft storage partition replicator shard protocol
+            server     | model scheduler files raft storage partition recovery replicator shard protocol
             tools      | model files protocol
             bench      | model files protocol tools
             """)

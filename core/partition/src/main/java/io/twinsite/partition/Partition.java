@@ -1,40 +1,27 @@
 package io.twinsite.partition;
 
 import io.twinsite.model.Key;
-import io.twinsite.model.Version;
 import io.twinsite.partition.api.BodyScan;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
-import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.api.SmallWrite;
-import io.twinsite.partition.api.StreamProgress;
-import io.twinsite.partition.api.WriteEvidence;
 import io.twinsite.partition.migration.ReleasedEntries;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
-import io.twinsite.partition.recovery.FirstHandshake;
-import io.twinsite.partition.recovery.StreamIdentity;
-import io.twinsite.partition.repair.ReplicaRecords;
 import io.twinsite.partition.replication.InboundStream;
 import io.twinsite.partition.replication.OutboundStream;
 import io.twinsite.partition.replication.RangeGuard;
-import io.twinsite.partition.salvage.SalvageReinserter;
-import io.twinsite.partition.salvage.SalvageStore;
-import io.twinsite.partition.salvage.WriteSalvage;
 import io.twinsite.partition.shard.MergeSpace;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.EntryCodec;
 import io.twinsite.partition.state.EntryFragments;
-import io.twinsite.partition.state.HeaderField;
-import io.twinsite.partition.state.LogPreview;
 import io.twinsite.partition.state.Snapshots;
 import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
-import io.twinsite.raft.Salvage;
 import io.twinsite.raft.SnapshotExport;
 import io.twinsite.raft.SnapshotImport;
 import io.twinsite.raft.StateMachine;
@@ -42,7 +29,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,19 +38,17 @@ public final class Partition implements StateMachine {
     private final AppliedState state;
     private final Snapshots snapshots;
     private final PartitionQueries queries;
-    private final ReplicaRecords records;
-    private final LogPreview logPreview;
+    private final ReplicaHooks hooks;
     private @Nullable PartitionLeader leader;
     private long requestCount;
     private LongConsumer applyListener = _ -> {};
 
     /** Opens the replica of partition {@code index} from the shard's storage. */
-    public Partition(int index, ShardContext context, ReplicatedLog log) {
+    public Partition(int index, ShardContext context, ReplicatedLog log, ReplicaHooks.Factory hooksFactory) {
         this.log = log;
         this.state = new AppliedState(index, context);
         this.snapshots = new Snapshots(state);
-        this.records = new ReplicaRecords(state, log);
-        this.logPreview = new LogPreview(state, log);
+        this.hooks = hooksFactory.createHooks(state, log);
         this.queries = new ReplicaQueries(
                 state,
                 log::getHistoryId,
@@ -150,15 +134,6 @@ public final class Partition implements StateMachine {
         }
     }
 
-    /** Deletes a document of which no intact copy is reachable, and answers with {@link Response.Written}. */
-    public void acceptLoss(Key key, Consumer<Response> callback) {
-        if (isServing()) {
-            requireLeader().acceptLoss(key, callback);
-        } else {
-            callback.accept(Replies.NOT_LEADER);
-        }
-    }
-
     /** Runs {@code action} when this leader's changes so far have committed or were abandoned, which may be at once. */
     public void runAfterCommit(Runnable action) {
         if (leader == null) {
@@ -168,37 +143,17 @@ public final class Partition implements StateMachine {
         }
     }
 
-    public ReplicaRecords getRecords() {
-        return records;
+    public ReplicaHooks getHooks() {
+        return hooks;
+    }
+
+    /** Valid until this leadership ends. */
+    public LeaderHooks getLeaderHooks() {
+        return requireLeader().getHooks();
     }
 
     public PartitionQueries getQueries() {
         return queries;
-    }
-
-    /** Returns what this leader knows of its site's write {@code version}. */
-    public WriteEvidence findWriteEvidence(Key key, Version version) {
-        var stream = getOutboundStream();
-        return new WriteEvidence(
-                queries.findLocalVerdict(key, version),
-                queries.isVersionRetained(key, version),
-                stream.getIdentity().isTargetVerified(),
-                stream.getLastSequence());
-    }
-
-    /** Returns whether the partition started empty, and refuses requests until it has the other site's documents. */
-    public boolean isAwaitingPeer() {
-        return FirstHandshake.isAwaited(state.getHeader(), log) || FirstHandshake.isAwaitingCopy(state.getHeader());
-    }
-
-    /** Advances {@link #getStreamProgress} through the unapplied entries, and returns whether more remain. */
-    public boolean previewLog() {
-        return logPreview.readEntries();
-    }
-
-    /** Returns what this replica knew of both streams at the last {@link #previewLog}. */
-    public StreamProgress getStreamProgress() {
-        return StreamIdentity.describeProgress(logPreview.getHeader());
     }
 
     /** Returns this leader's count of documents and tombstones that are dated in the future, or null if it is unknown. */
@@ -261,8 +216,8 @@ public final class Partition implements StateMachine {
     public void apply(long index, byte[] buffer, int length) {
         if (length > 0) {
             applyProposal(index, buffer, length);
-            if (!state.getFragments().hasIncompleteEntry() && StreamIdentity.isProposerVerified(state.getHeader())) {
-                log.confirmHistory(index);
+            if (!state.getFragments().hasIncompleteEntry()) {
+                hooks.onEntryApplied(index);
             }
         } else if (!state.getFragments().hasIncompleteEntry()) {
             state.getStorage().markApplied(index);
@@ -298,7 +253,7 @@ public final class Partition implements StateMachine {
         state.getClock().addProcessUptime(log.getRecoveredIndex());
         var leaderState = new LeaderState(state, log);
         try {
-            leader = new PartitionLeader(leaderState, records);
+            leader = new PartitionLeader(leaderState, hooks);
         } finally {
             if (leader == null) {
                 leaderState.close();
@@ -316,13 +271,13 @@ public final class Partition implements StateMachine {
     @Override
     public void onFollowerRecovered() {
         if (isServing()) {
-            getOutboundStream().getIdentity().logVerification();
+            getLeaderHooks().onFollowerRecovered();
         }
     }
 
     @Override
     public SnapshotExport exportSnapshot() {
-        return snapshots.exportSnapshot(records.listKeysLostAtSite());
+        return snapshots.exportSnapshot(hooks.listKeysLostAtSite());
     }
 
     @Override
@@ -333,30 +288,6 @@ public final class Partition implements StateMachine {
     @Override
     public boolean resumeImport(SnapshotImport.Listener listener) {
         return snapshots.resumeImport(listener);
-    }
-
-    /** Returns whether this replica leads, and {@link SalvageReinserter#isReady}. */
-    public boolean canReinsertItems() {
-        return isServing() && requireLeader().getReinserter().isReady();
-    }
-
-    /** See {@link HeaderField#RETURNED_TIMESTAMP}. */
-    public long getReturnedTimestamp() {
-        return state.getHeader().getValue(HeaderField.RETURNED_TIMESTAMP);
-    }
-
-    /** See {@link SalvageReinserter#reinsertItems}. */
-    public void reinsertItems(List<SalvagedItem> items, IntConsumer callback) {
-        if (isServing() && !requireLeader().getState().isProposalSuspended()) {
-            requireLeader().getReinserter().reinsertItems(items, callback);
-        } else {
-            callback.accept(0);
-        }
-    }
-
-    /** Starts to save the unshipped writes, the queued writes and the conflict records. */
-    public Salvage startSalvage(SalvageStore store) {
-        return new WriteSalvage(state, store);
     }
 
     @Override
@@ -399,7 +330,8 @@ public final class Partition implements StateMachine {
         return buffer.length == length ? buffer : Arrays.copyOf(buffer, length);
     }
 
-    private boolean isServing() {
+    /** Returns whether this replica leads, and is neither damaged nor handing over. */
+    public boolean isServing() {
         return leader != null && !log.isTransferringLeadership() && !log.isDamaged();
     }
 

@@ -4,6 +4,7 @@ import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.PartitionMode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SmallWrite;
@@ -18,32 +19,22 @@ import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.document.LocalWriter;
 import io.twinsite.partition.document.PartitionClock;
 import io.twinsite.partition.document.RequestValidator;
-import io.twinsite.partition.document.SalvagedWriteResolver;
 import io.twinsite.partition.expiry.DocumentExpirer;
 import io.twinsite.partition.expiry.ExpiredReads;
 import io.twinsite.partition.expiry.ExpirySweeper;
 import io.twinsite.partition.expiry.ReadAfterWrite;
+import io.twinsite.partition.lock.DamageCheck;
 import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.lock.LockServices;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
-import io.twinsite.partition.recovery.BranchRenewal;
-import io.twinsite.partition.recovery.ClockHistory;
-import io.twinsite.partition.recovery.FirstHandshake;
-import io.twinsite.partition.recovery.MergeCoordinator;
-import io.twinsite.partition.recovery.MergeState;
-import io.twinsite.partition.recovery.StaleReadGuard;
-import io.twinsite.partition.recovery.StreamIdentity;
-import io.twinsite.partition.repair.DamageGuard;
-import io.twinsite.partition.repair.ReplicaRecords;
 import io.twinsite.partition.replication.InboundStream;
+import io.twinsite.partition.replication.MergeState;
 import io.twinsite.partition.replication.MutationResolver;
 import io.twinsite.partition.replication.OutboundStream;
 import io.twinsite.partition.replication.RangeGuard;
 import io.twinsite.partition.replication.TombstonePurger;
-import io.twinsite.partition.salvage.LineageRecorder;
-import io.twinsite.partition.salvage.SalvageReinserter;
 import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.StoreCounter;
@@ -53,7 +44,6 @@ import io.twinsite.storage.DamagedDocumentException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles what a partition needs during one leadership, and dispatches its requests. */
@@ -64,9 +54,6 @@ final class PartitionLeader {
 
     /** Reads up to this size are not refused because of other clients' large reads. */
     private static final int MAX_UNLIMITED_READ_BYTES = 8 << 10;
-
-    private static final Response.Failure REBUILDING = new Response.Failure(
-            ErrorCode.OVERLOADED, "the partition is being rebuilt from the other site; retry later");
 
     private static final Response.Failure TOO_MANY_REQUESTS = new Response.Failure(
             ErrorCode.OVERLOADED,
@@ -79,9 +66,8 @@ final class PartitionLeader {
     private final LocalWriter localWriter;
     private final LockManager locks;
     private final PartitionClock clock;
-    private final MergeState merge;
-    private final StaleReadGuard staleReadGuard;
-    private final DamageGuard damageGuard;
+    private final LeaderHooks hooks;
+    private final DamageCheck damageCheck;
     private final RangeGuard rangeGuard;
     private final BodyTransformer transformer;
     private final DocumentExpirer expirer;
@@ -92,34 +78,30 @@ final class PartitionLeader {
     private final DictionaryCollector dictionaryCollector;
     private final InboundStream inboundStream;
     private final OutboundStream outboundStream;
-    private final SalvageReinserter reinserter;
 
-    PartitionLeader(LeaderState state, ReplicaRecords records) {
+    PartitionLeader(LeaderState state, ReplicaHooks replicaHooks) {
         this.state = state;
         context = state.getContext();
         replies = new Replies(state);
-        var lineage = new LineageRecorder(state);
-        LongConsumer returnRecorder = new ClockHistory(state)::recordReturn;
-        clock = new PartitionClock(state, returnRecorder.andThen(lineage::startBranch));
-        merge = new MergeState(state);
+        clock = new PartitionClock(state, this::recordClockReturn);
+        var merge = new MergeState(state);
         var documents = new DocumentWriter(state, merge::mayHaveLostCasValues);
         var conflicts = new ConflictWriter(state);
         var dictionaries = new PartitionDictionaries(state);
         dictionaryCollector = new DictionaryCollector(state, dictionaries);
-        var identity = new StreamIdentity(state);
-        var branchRenewal = new BranchRenewal(state, identity);
-        staleReadGuard = new StaleReadGuard(state, merge, this::submit);
-        damageGuard = new DamageGuard(state, documents, merge, clock, records, this::submit);
+        hooks = replicaHooks.createLeaderHooks(
+                new LeaderHooks.Writers(state, replies, documents, clock, conflicts, this::submit));
+        damageCheck = hooks.getDamageCheck();
         localWriter = new LocalWriter(
                 state,
                 documents,
                 clock,
                 conflicts,
                 new BodyEncoder(context, dictionaries),
-                damageGuard::isLost,
-                branchRenewal::recordImport);
+                damageCheck::isLost,
+                hooks::onImport);
         transformer = localWriter.getTransformer();
-        var resolver = new MutationResolver(state, documents, clock, conflicts, merge);
+        var resolver = new MutationResolver(state, documents, clock, conflicts, merge, hooks::createMergeRules);
         expirer = new DocumentExpirer(state, documents);
         expiredReads = new ExpiredReads(state, expirer, replies);
         locks = new LockManager(new LockServices(
@@ -129,40 +111,20 @@ final class PartitionLeader {
                 documents,
                 localWriter,
                 expirer,
-                damageGuard,
+                damageCheck,
                 conflicts.getWinners(),
                 resolver::resolveMutation));
 
         rangeGuard = new RangeGuard(state, this::submit, locks);
         conflictPurger = new ConflictPurger(state, replies, conflicts);
         tombstonePurger = new TombstonePurger(state, documents, locks, merge);
-        var mergeCoordinator =
-                new MergeCoordinator(state, merge, identity, documents, locks, lineage::startInboundBranch);
-        var firstHandshake = new FirstHandshake(state);
-        inboundStream = new InboundStream(
-                state,
-                documents,
-                damageGuard,
-                resolver,
-                locks,
-                mergeCoordinator,
-                staleReadGuard,
-                dictionaries,
-                firstHandshake);
-        outboundStream = new OutboundStream(
-                state, identity, branchRenewal, mergeCoordinator, staleReadGuard, dictionaries, firstHandshake);
-        reinserter = new SalvageReinserter(
-                state,
-                replies,
-                identity,
-                lineage,
-                locks,
-                conflicts,
-                new SalvagedWriteResolver(state, documents, clock, conflicts));
+        inboundStream = new InboundStream(state, documents, damageCheck, resolver, locks, dictionaries);
+        outboundStream = new OutboundStream(state, hooks.getBacklogReader(), dictionaries);
+        hooks.start(locks, dictionaries, inboundStream, outboundStream);
         context.getBacklogBudget()
                 .addLeader(
                         state.getCommitted().getPartition(),
-                        new BodyDiscarder(state, mergeCoordinator::readMutations)::discardReplacedBodies);
+                        new BodyDiscarder(state, hooks.getBacklogReader()::readMutations)::discardReplacedBodies);
         // A rebuild removes the documents that have not changed since its start.
         state.runOnFirstExpiry(
                 new ExpirySweeper(state, expirer, locks::isBlocked, merge::isRebuilding)::scheduleSweeps);
@@ -198,8 +160,8 @@ final class PartitionLeader {
         return conflictPurger;
     }
 
-    SalvageReinserter getReinserter() {
-        return reinserter;
+    LeaderHooks getHooks() {
+        return hooks;
     }
 
     InboundStream getInboundStream() {
@@ -220,14 +182,14 @@ final class PartitionLeader {
             callback.accept(refusal);
             return;
         }
-        if (staleReadGuard.interceptRequest(request, callback) || rangeGuard.interceptRequest(request, callback)) {
+        if (hooks.interceptRequest(request, callback) || rangeGuard.interceptRequest(request, callback)) {
             return;
         }
         state.limitEntrySize();
         try {
             executeRequest(request, callback);
         } catch (DamagedDocumentException _) {
-            damageGuard.holdRequest(request, callback);
+            damageCheck.holdRequest(request, callback);
         } catch (CorruptionException damage) {
             state.reportDamage(damage);
             callback.accept(Replies.NOT_LEADER);
@@ -236,9 +198,8 @@ final class PartitionLeader {
 
     /** See {@link Partition#trySubmit}. */
     boolean trySubmit(Key key, SmallWrite write, Consumer<Response> callback) {
-        if (findRecoveryRefusal() != null
+        if (hooks.getMode() != PartitionMode.NORMAL
                 || findLoadRefusal(/* addsData= */ true) != null
-                || staleReadGuard.isActive()
                 || rangeGuard.isGuarded(key)
                 || locks.isBlocked(key)
                 || (write.getCondition().kind() != Condition.Kind.NONE && expirer.isDue(key))
@@ -261,18 +222,17 @@ final class PartitionLeader {
         return true;
     }
 
-    void acceptLoss(Key key, Consumer<Response> callback) {
-        damageGuard.acceptLoss(key, callback);
-    }
-
     void close() {
         context.getBacklogBudget().removeLeader(state.getCommitted().getPartition());
         state.close();
         locks.close();
-        staleReadGuard.close();
-        damageGuard.close();
+        hooks.close();
         rangeGuard.close();
         conflictPurger.close();
+    }
+
+    private void recordClockReturn(long timestamp) {
+        hooks.onClockReturned(timestamp);
     }
 
     // Invariant: a request reads its document before it has any effect, so one that meets damage can be repeated.
@@ -308,7 +268,7 @@ final class PartitionLeader {
             }
             response = isConfirmed ? readDocument(get) : Replies.NOT_LEADER;
         } catch (DamagedDocumentException _) {
-            damageGuard.holdRequest(get, callback);
+            damageCheck.holdRequest(get, callback);
             return;
         } catch (CorruptionException damage) {
             state.reportDamage(damage);
@@ -334,9 +294,6 @@ final class PartitionLeader {
         if (failure == null) {
             failure = RequestValidator.validateClusterVersion(request, context.getClusterVersion());
         }
-        if (failure == null) {
-            failure = findRecoveryRefusal();
-        }
         if (failure != null) {
             return failure;
         }
@@ -345,16 +302,6 @@ final class PartitionLeader {
             return context.getResourceLimits().checkRelease(locks.estimateReleaseBytes(request));
         }
         return findLoadRefusal(request instanceof Request.Write || request instanceof Request.Lock);
-    }
-
-    private Response.@Nullable Failure findRecoveryRefusal() {
-        if (merge.isRebuilding()) {
-            return REBUILDING;
-        }
-        if (FirstHandshake.isAwaited(state)) {
-            return FirstHandshake.REFUSAL;
-        }
-        return null;
     }
 
     private Response.@Nullable Failure findLoadRefusal(boolean addsData) {

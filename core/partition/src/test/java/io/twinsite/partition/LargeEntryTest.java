@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Site;
-import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.partition.state.EntryFragments;
 import io.twinsite.partition.testing.Reply;
 import io.twinsite.partition.testing.Requests;
@@ -93,30 +92,6 @@ class LargeEntryTest {
         assertThatThrownBy(() -> new EntryFragments().assembleEntry(fragment))
                 .isInstanceOf(MalformedDataException.class)
                 .hasMessageContaining("offset=5, expectedOffset=0");
-    }
-
-    @Test
-    void salvagesOfShardAssembleOneEntryAtATime() {
-        var store = new SalvageStore() {
-            @Override
-            public boolean hasQueueSpace() {
-                return true;
-            }
-
-            @Override
-            public SalvageFile createFile(int partition) {
-                throw new AssertionError("no entry is complete");
-            }
-        };
-        var first = site.getPartition().startSalvage(store);
-        var second = site.getPartition().startSalvage(store);
-
-        first.saveEntry(EntryFragments.encodeFragment(new byte[10], 0, 5));
-
-        assertThat(second.prepareForEntry()).isFalse();
-        assertThat(first.prepareForEntry()).isTrue();
-        assertThat(first.tryFinish()).isTrue();
-        assertThat(second.prepareForEntry()).isTrue();
     }
 
     private Reply startLargeWrite(int committedFragmentCount) {

@@ -4,6 +4,7 @@ import io.twinsite.partition.Partition;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.GroupStatus.Role;
+import io.twinsite.recovery.ReplicaRecovery;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -46,6 +47,6 @@ public final class Readiness {
 
     private static boolean isAwaitingPeer(Shard shard, GroupStatus status) {
         Partition partition = shard.findPartition(status.groupId());
-        return partition != null && partition.isAwaitingPeer();
+        return partition != null && ReplicaRecovery.of(partition).isAwaitingPeer();
     }
 }

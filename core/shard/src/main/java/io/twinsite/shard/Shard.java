@@ -9,7 +9,6 @@ import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
-import io.twinsite.partition.salvage.SalvageStore;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.LossAcceptance;
@@ -19,6 +18,8 @@ import io.twinsite.raft.RaftHost;
 import io.twinsite.raft.ReplicatedLog;
 import io.twinsite.raft.Salvage;
 import io.twinsite.raft.StateMachine;
+import io.twinsite.recovery.ReplicaRecovery;
+import io.twinsite.recovery.salvage.SalvageStore;
 import io.twinsite.replicator.Replicator;
 import io.twinsite.replicator.api.LinkAddress;
 import io.twinsite.scheduler.RoundSchedule;
@@ -425,10 +426,11 @@ public final class Shard implements AutoCloseable {
     private final class PartitionHost implements RaftHost {
         @Override
         public StateMachine openStateMachine(int groupId, ReplicatedLog log) {
-            var partition = new Partition(groupId, storeContext, log);
+            var partition = new Partition(groupId, storeContext, log, ReplicaRecovery::new);
             partitions[groupId] = partition;
-            recordRepairer.addReplica(groupId, partition.getRecords());
-            rangeRepairer.addReplica(groupId, partition.getRecords().getDamagedState(), log);
+            recordRepairer.addReplica(groupId, ReplicaRecovery.of(partition).getRecords());
+            rangeRepairer.addReplica(
+                    groupId, ReplicaRecovery.of(partition).getRecords().getDamagedState(), log);
             return partition;
         }
 
@@ -460,7 +462,7 @@ public final class Shard implements AutoCloseable {
 
         @Override
         public @Nullable LossAcceptance startLossAcceptance(int groupId) {
-            return Objects.requireNonNull(partitions[groupId])
+            return ReplicaRecovery.of(Objects.requireNonNull(partitions[groupId]))
                     .getRecords()
                     .getDamagedState()
                     .startLossAcceptance();
@@ -468,7 +470,8 @@ public final class Shard implements AutoCloseable {
 
         @Override
         public Salvage startSalvage(int groupId) {
-            return Objects.requireNonNull(partitions[groupId]).startSalvage(salvageStore);
+            return ReplicaRecovery.of(Objects.requireNonNull(partitions[groupId]))
+                    .startSalvage(salvageStore);
         }
 
         @Override

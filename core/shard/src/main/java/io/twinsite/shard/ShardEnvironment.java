@@ -3,7 +3,7 @@ package io.twinsite.shard;
 import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.NodeClock;
 import io.twinsite.partition.compression.DictionaryRegistry;
-import io.twinsite.partition.salvage.SalvageStore;
+import io.twinsite.recovery.salvage.SalvageStore;
 import io.twinsite.shard.health.NodeHealth;
 import io.twinsite.shard.peer.ShardTransport;
 import io.twinsite.shard.routing.LeaderDirectory;

@@ -15,6 +15,7 @@ import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.Membership;
 import io.twinsite.raft.RaftSettings;
+import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.shard.health.NodeHealth;
 import io.twinsite.shard.peer.NodeId;
@@ -49,7 +50,9 @@ class SnapshotBackpressureTest implements NodeClock {
     void stopsAcceptingChunksWhileEngineIsUnderPressure() {
         List.of(1, 2, 3).forEach(this::startEmptyNode);
         runTicks(500);
-        nodes.get(1).shard().findPartition(0).getOutboundStream().serveEmpty(() -> {});
+        LeaderRecovery.of(nodes.get(1).shard().findPartition(0))
+                .getOutboundHandshake()
+                .serveEmpty(() -> {});
         for (int index = 0; index < 2000; index++) {
             var write =
                     new Request.Write(Key.of("key-" + index), new Update.Put(0, new byte[BODY_BYTES]), Condition.NONE);

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
@@ -46,7 +47,7 @@ final class LossRoutes {
     private Response acceptLocally(Key key) {
         return Blocking.awaitResult(replicas.visitLeader(router.getPartition(key), replica -> {
             var result = new CompletableFuture<Response>();
-            replica.acceptLoss(key, result::complete);
+            LeaderRecovery.acceptLoss(replica, key, result::complete);
             return result;
         }));
     }

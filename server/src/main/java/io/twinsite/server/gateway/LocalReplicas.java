@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.server.http.ApiException;
@@ -150,7 +151,7 @@ public final class LocalReplicas {
 
     /** Excludes a waiting leader, whose answers would report everything as absent. */
     public static boolean canAnswerQueries(Partition replica) {
-        return replica.isLeader() && !replica.isAwaitingPeer();
+        return replica.isLeader() && !ReplicaRecovery.of(replica).isAwaitingPeer();
     }
 
     private <T> SortedMap<Integer, T> visitReplicas(

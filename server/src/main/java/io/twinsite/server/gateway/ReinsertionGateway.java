@@ -2,8 +2,9 @@ package io.twinsite.server.gateway;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
-import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.SalvagedItem;
+import io.twinsite.recovery.LeaderRecovery;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.server.gateway.LeaderRouter.Policy;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.space.SpaceLevel;
@@ -33,13 +34,16 @@ public final class ReinsertionGateway {
                 "salvage.ready",
                 Key.class,
                 Boolean.class,
-                key -> hasDiskSpace() && replicas.visitLeader(router.getPartition(key), Partition::canReinsertItems));
+                key -> hasDiskSpace()
+                        && replicas.visitLeader(router.getPartition(key), LeaderRecovery::canReinsertItems));
         returnedTimestampProcedure = new Procedure<>(
                 services,
                 "salvage.returned_timestamp",
                 Key.class,
                 Long.class,
-                key -> replicas.visitLeader(router.getPartition(key), Partition::getReturnedTimestamp));
+                key -> replicas.visitLeader(
+                        router.getPartition(key),
+                        replica -> ReplicaRecovery.of(replica).getReturnedTimestamp()));
         reinsertProcedure =
                 new Procedure<>(services, "salvage.reinsert", Batch.class, Integer.class, this::reinsertLocally);
     }
@@ -71,7 +75,7 @@ public final class ReinsertionGateway {
         return Blocking.awaitResult(
                 replicas.visitLeader(router.getPartition(items.getFirst().getKey()), replica -> {
                     var itemCount = new CompletableFuture<Integer>();
-                    replica.reinsertItems(items, itemCount::complete);
+                    LeaderRecovery.reinsertItems(replica, items, itemCount::complete);
                     return itemCount;
                 }));
     }

@@ -2,7 +2,7 @@ package io.twinsite.server.gateway;
 
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.SalvagedItem;
-import io.twinsite.partition.salvage.WriteOrder;
+import io.twinsite.recovery.salvage.WriteOrder;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.node.PendingSalvageFile;
 import java.io.IOException;

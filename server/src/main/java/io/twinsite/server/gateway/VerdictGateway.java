@@ -4,6 +4,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.partition.api.WriteEvidence;
+import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.node.NodeServices;
 import java.time.Duration;
@@ -39,7 +40,7 @@ public final class VerdictGateway {
                 WriteEvidence.class,
                 write -> replicas.readLeader(
                         router.getPartition(write.key()),
-                        replica -> replica.findWriteEvidence(write.key(), write.version())));
+                        replica -> LeaderRecovery.findWriteEvidence(replica, write.key(), write.version())));
         this.verdictProcedure = new Procedure<>(
                 services,
                 "document.find_verdict",

@@ -6,6 +6,8 @@ import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.replication.OutboundStream;
+import io.twinsite.recovery.LeaderRecovery;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LeaderRouter.Policy;
@@ -93,13 +95,13 @@ final class StreamCommands {
                             return true;
                         }));
             case REBUILD -> {
-                if (!stream.startRebuild(outcome)) {
+                if (!LeaderRecovery.of(replica).getOutboundHandshake().startRebuild(outcome)) {
                     outcome.succeeded.complete(false);
                 }
             }
             case SERVE_EMPTY -> {
-                if (replica.isAwaitingPeer()) {
-                    stream.serveEmpty(outcome);
+                if (ReplicaRecovery.of(replica).isAwaitingPeer()) {
+                    LeaderRecovery.of(replica).getOutboundHandshake().serveEmpty(outcome);
                 } else {
                     outcome.succeeded.complete(true);
                 }

@@ -6,6 +6,8 @@ import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.PartitionStatus;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.raft.GroupStatus;
+import io.twinsite.recovery.LeaderRecovery;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.clock.ClockStatus;
@@ -92,16 +94,19 @@ public record ShardReport(
             replicaCount++;
             recoveringCount += group.isRecovering() ? 1 : 0;
             damagedCount += group.damage() != null ? 1 : 0;
-            waitingCount += partition.isAwaitingPeer() ? 1 : 0;
+            waitingCount += ReplicaRecovery.of(partition).isAwaitingPeer() ? 1 : 0;
             if (partition.isLeader()) {
                 ledPartitions.add(new LedPartition(
                         groupId,
                         group.term(),
                         group.membership().voters(),
                         partition.getQueries().getStatus(),
-                        partition.isAwaitingPeer(),
-                        partition.getOutboundStream().getIdentity().isServingAlone(),
-                        partition.getOutboundStream().isAwaitingPeerLeader(),
+                        ReplicaRecovery.of(partition).isAwaitingPeer(),
+                        LeaderRecovery.of(partition)
+                                .getOutboundHandshake()
+                                .getIdentity()
+                                .isServingAlone(),
+                        LeaderRecovery.of(partition).getOutboundHandshake().isAwaitingPeerLeader(),
                         partition.getFutureVersionCount()));
             } else if (group.blockedCause() != GroupStatus.BlockedCause.NONE) {
                 blockedGroups.add(BlockedGroup.fromStatus(group));

@@ -27,6 +27,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
@@ -213,8 +214,8 @@ class ColdReadTest {
                 .forEach(leader -> leader.process()
                         .deliverInput(
                                 leader.group().partition(),
-                                _ -> assertThat(leader.partition()
-                                                .getOutboundStream()
+                                _ -> assertThat(LeaderRecovery.of(leader.partition())
+                                                .getOutboundHandshake()
                                                 .startRebuild(() -> {}))
                                         .isTrue()));
 
@@ -247,7 +248,9 @@ class ColdReadTest {
         leader.process()
                 .deliverInput(
                         leader.group().partition(),
-                        _ -> leader.partition().getInboundStream().openStream(offer, position::set));
+                        _ -> LeaderRecovery.of(leader.partition())
+                                .getInboundHandshake()
+                                .openStream(offer, position::set));
         scenario.waitUntil(() -> position.get() != null);
         return position.get();
     }

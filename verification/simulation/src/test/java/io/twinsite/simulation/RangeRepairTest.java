@@ -15,6 +15,7 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.partition.state.Table;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.shard.placement.PlacementOrder;
 import io.twinsite.shard.placement.RecoveryPlanner;
 import io.twinsite.simulation.cluster.GroupId;
@@ -141,8 +142,14 @@ class RangeRepairTest {
                 .filter(replica -> !replica.equals(leader))
                 .findFirst()
                 .orElseThrow();
-        var source = follower.partition().getRecords().getDamagedState().getRepair();
-        var target = leader.partition().getRecords().getDamagedState().getRepair();
+        var source = ReplicaRecovery.of(follower.partition())
+                .getRecords()
+                .getDamagedState()
+                .getRepair();
+        var target = ReplicaRecovery.of(leader.partition())
+                .getRecords()
+                .getDamagedState()
+                .getRepair();
         damageRecord(leader.node(), Table.CONFLICTS.getId(), 0);
         var range = target.pollLostRanges().getFirst();
         var olderCopy = source.readCopy(range);

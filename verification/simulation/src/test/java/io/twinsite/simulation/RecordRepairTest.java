@@ -22,6 +22,8 @@ import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.partition.state.Table;
+import io.twinsite.recovery.LeaderRecovery;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.repair.RepairStatus;
@@ -238,7 +240,7 @@ class RecordRepairTest {
     @Test
     void endsLossWhenMetadataIsRestoredAndBodyIsNotYetRequested() {
         long position = ScanOrder.getPosition(KEY);
-        var records = getLeader().partition().getRecords();
+        var records = ReplicaRecovery.of(getLeader().partition()).getRecords();
         var copy = records.readMetadataCopy(position);
         flipBits(eastNodes, KEY_TEXT);
         var repair = records.startRepair(position);
@@ -597,7 +599,9 @@ class RecordRepairTest {
         leader.process()
                 .deliverInput(
                         leader.group().partition(),
-                        _ -> leader.partition().getOutboundStream().startRebuild(() -> {}));
+                        _ -> LeaderRecovery.of(leader.partition())
+                                .getOutboundHandshake()
+                                .startRebuild(() -> {}));
         waitForMerge();
 
         assertThat(readBody(EAST)).isEqualTo(BODY);
@@ -647,10 +651,10 @@ class RecordRepairTest {
     @Test
     void refusesMetadataOfOlderIndexOrOtherHistory() {
         long position = ScanOrder.getPosition(KEY);
-        var olderCopy = getLeader().partition().getRecords().readMetadataCopy(position);
+        var olderCopy = ReplicaRecovery.of(getLeader().partition()).getRecords().readMetadataCopy(position);
         putDocument(EAST, NEW_BODY);
         restartEast();
-        var records = getLeader().partition().getRecords();
+        var records = ReplicaRecovery.of(getLeader().partition()).getRecords();
         var currentCopy = records.readMetadataCopy(position);
         flipBits(eastNodes, KEY_TEXT);
         var repair = records.startRepair(position);
@@ -755,7 +759,8 @@ class RecordRepairTest {
         var leader = getLeader();
         leader.process()
                 .deliverInput(
-                        leader.group().partition(), _ -> leader.partition().acceptLoss(KEY, response::set));
+                        leader.group().partition(),
+                        _ -> LeaderRecovery.acceptLoss(leader.partition(), KEY, response::set));
         scenario.waitUntil(() -> response.get() != null);
         return response.get();
     }

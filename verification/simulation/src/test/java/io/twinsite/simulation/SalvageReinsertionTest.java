@@ -18,8 +18,10 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.api.Update;
-import io.twinsite.partition.salvage.WriteOrder;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.recovery.LeaderRecovery;
+import io.twinsite.recovery.ReplicaRecovery;
+import io.twinsite.recovery.salvage.WriteOrder;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
@@ -221,7 +223,9 @@ class SalvageReinsertionTest {
             leader.process()
                     .deliverInput(
                             group.partition(),
-                            _ -> leader.partition().getOutboundStream().startRebuild(() -> {}));
+                            _ -> LeaderRecovery.of(leader.partition())
+                                    .getOutboundHandshake()
+                                    .startRebuild(() -> {}));
         }
         cluster.getScheduler().runFor(Duration.ofSeconds(15));
         staleNode.replaceDisks(forkedDisks);
@@ -948,8 +952,10 @@ class SalvageReinsertionTest {
             node.startProcess();
             scenario.waitUntil(() -> !node.getSalvage().listFiles().isEmpty());
             List<SalvagedItem> file = node.getSalvage().listFiles().getFirst();
-            scenario.waitUntil(() -> waitForLeader().partition().canReinsertItems());
-            var order = new WriteOrder(EAST, waitForLeader().partition().getReturnedTimestamp());
+            scenario.waitUntil(
+                    () -> LeaderRecovery.canReinsertItems(waitForLeader().partition()));
+            var order = new WriteOrder(
+                    EAST, ReplicaRecovery.of(waitForLeader().partition()).getReturnedTimestamp());
             file.forEach(order::registerItem);
             var items = new ArrayList<>(file.stream()
                     .map(fileTransform)
@@ -966,7 +972,10 @@ class SalvageReinsertionTest {
     private int offerItems(List<SalvagedItem> items) {
         var itemCount = new AtomicInteger(-1);
         Replica leader = waitForLeader();
-        leader.process().deliverInput(group.partition(), _ -> leader.partition().reinsertItems(items, itemCount::set));
+        leader.process()
+                .deliverInput(
+                        group.partition(),
+                        _ -> LeaderRecovery.reinsertItems(leader.partition(), items, itemCount::set));
         scenario.waitUntil(() -> itemCount.get() >= 0);
         return itemCount.get();
     }

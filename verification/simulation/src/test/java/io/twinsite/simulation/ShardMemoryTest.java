@@ -13,6 +13,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.RaftSettings;
+import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.shard.Shard;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Scheduler;
@@ -55,7 +56,9 @@ class ShardMemoryTest {
             leader.process()
                     .deliverInput(
                             partition,
-                            _ -> leader.partition().getOutboundStream().startRebuild(() -> {}));
+                            _ -> LeaderRecovery.of(leader.partition())
+                                    .getOutboundHandshake()
+                                    .startRebuild(() -> {}));
         }
         scheduler.runFor(Duration.ofSeconds(1));
         scenario.waitUntilQuiescent();

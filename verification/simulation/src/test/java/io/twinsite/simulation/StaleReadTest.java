@@ -7,6 +7,7 @@ import io.twinsite.model.Version;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.shard.placement.RecoveryPlanner;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.NodeDisks;
@@ -125,13 +126,15 @@ class StaleReadTest {
         scheduler.runFor(Duration.ofSeconds(10));
         assertThat(scenario.sendRequest(Site.EAST, READ)).isInstanceOf(Response.Failure.class);
         assertThat(scenario.sendRequest(Site.EAST, scenario.createPut(0))).isInstanceOf(Response.Written.class);
-        var stream = cluster.findLeader(group).orElseThrow().partition().getOutboundStream();
-        assertThat(stream.isAwaitingPeerLeader()).isTrue();
+        var handshake = LeaderRecovery.of(
+                        cluster.findLeader(group).orElseThrow().partition())
+                .getOutboundHandshake();
+        assertThat(handshake.isAwaitingPeerLeader()).isTrue();
 
         scenario.cutLink();
 
         assertThat(measureReadDuration()).isLessThan(Duration.ofSeconds(4));
-        assertThat(stream.isAwaitingPeerLeader()).isFalse();
+        assertThat(handshake.isAwaitingPeerLeader()).isFalse();
     }
 
     @Test
@@ -146,7 +149,9 @@ class StaleReadTest {
         leader.process()
                 .deliverInput(
                         group.partition(),
-                        _ -> leader.partition().getOutboundStream().serveEmpty(() -> {}));
+                        _ -> LeaderRecovery.of(leader.partition())
+                                .getOutboundHandshake()
+                                .serveEmpty(() -> {}));
         scheduler.runFor(Duration.ofSeconds(1));
         writeVersion();
 

@@ -8,6 +8,7 @@ import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ConflictFeedPage;
 import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.SimulatedCluster;
@@ -34,8 +35,8 @@ class WipedClusterTest {
             leader.process()
                     .deliverInput(
                             group.partition(),
-                            _ -> assertThat(leader.partition()
-                                            .getOutboundStream()
+                            _ -> assertThat(LeaderRecovery.of(leader.partition())
+                                            .getOutboundHandshake()
                                             .startRebuild(() -> {}))
                                     .isTrue());
             scenario.putDocument(WEST, 0);

@@ -182,7 +182,7 @@ public final class DocumentWriter {
     }
 
     /** Stores a local write and streams it. Null {@code content} writes a tombstone. */
-    Metadata writeLocal(
+    public Metadata writeLocal(
             Key key, Metadata current, long timestamp, @Nullable ContentView content, Attributes localAttributes) {
         written.setSuccessorVersion(current, timestamp, state.getContext().getSite());
         completeMetadata(current, content == null, localAttributes);
@@ -289,7 +289,7 @@ public final class DocumentWriter {
         return tombstone;
     }
 
-    static @Nullable ContentView viewContent(@Nullable Content content) {
+    public static @Nullable ContentView viewContent(@Nullable Content content) {
         return content == null ? null : new ContentView().wrap(content);
     }
 

@@ -6,9 +6,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Metadata;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationView;
-import io.twinsite.model.ReceivedHistory;
 import io.twinsite.model.Resolution;
-import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -17,17 +15,10 @@ import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.backlog.MissingBodies;
 import io.twinsite.partition.dictionary.PartitionDictionaries;
 import io.twinsite.partition.document.DocumentWriter;
+import io.twinsite.partition.lock.DamageCheck;
 import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.recovery.FirstHandshake;
-import io.twinsite.partition.recovery.HandshakeReader;
-import io.twinsite.partition.recovery.InboundBranches;
-import io.twinsite.partition.recovery.MergeCoordinator;
-import io.twinsite.partition.recovery.MergeState;
-import io.twinsite.partition.recovery.ReplacedStreams;
-import io.twinsite.partition.recovery.StaleReadGuard;
-import io.twinsite.partition.repair.DamageGuard;
 import io.twinsite.partition.shard.MergeSpace;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.HeaderField;
@@ -35,7 +26,6 @@ import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.NotResidentException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,92 +40,38 @@ public final class InboundStream {
 
     private final LeaderState state;
     private final DocumentWriter documents;
-    private final DamageGuard damageGuard;
+    private final DamageCheck damageCheck;
     private final MutationResolver resolver;
+    private final MergeRules mergeRules;
     private final LockManager locks;
-    private final MergeCoordinator mergeCoordinator;
     private final PartitionDictionaries dictionaries;
-    private final StaleReadGuard staleReadGuard;
-    private final FirstHandshake firstHandshake;
-    private final ReplacedStreams replacedStreams;
-    private final InboundBranches inboundBranches;
-    private final HandshakeReader handshakeReader;
     private final MergeState merge;
     private long sourceBranchId = StreamPosition.NO_BRANCH;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
     private long cacheLoadSink;
 
-    /**
-     * What the stored rows say about an offer. They are read before the handshake's first effect, so that it can be retried.
-     *
-     * @param checkpoint the sequence up to which this side holds the offered stream
-     * @param hasRegressed whether this side has lost mutations that the source has trimmed
-     * @param hasMissedMutations whether the source's verified stream ended here before its trimmed sequence
-     * @param mayHaveForked whether a replacing stream may come from a history that this side, though intact, never saw
-     * @param history the part of the answer that the source compares with its own history
-     */
-    private record OfferAssessment(
-            long checkpoint,
-            boolean hasRegressed,
-            boolean hasMissedMutations,
-            boolean mayHaveForked,
-            @Nullable ReceivedHistory history) {}
-
     public InboundStream(
             LeaderState state,
             DocumentWriter documents,
-            DamageGuard damageGuard,
+            DamageCheck damageCheck,
             MutationResolver resolver,
             LockManager locks,
-            MergeCoordinator mergeCoordinator,
-            StaleReadGuard staleReadGuard,
-            PartitionDictionaries dictionaries,
-            FirstHandshake firstHandshake) {
+            PartitionDictionaries dictionaries) {
         this.state = state;
         this.documents = documents;
-        this.damageGuard = damageGuard;
+        this.damageCheck = damageCheck;
         this.resolver = resolver;
+        this.mergeRules = resolver.getMergeRules();
         this.locks = locks;
-        this.mergeCoordinator = mergeCoordinator;
         this.dictionaries = dictionaries;
-        this.staleReadGuard = staleReadGuard;
-        this.firstHandshake = firstHandshake;
-        this.replacedStreams = new ReplacedStreams(state);
-        this.inboundBranches = new InboundBranches(state);
-        this.handshakeReader = new HandshakeReader(state);
         this.merge = new MergeState(state);
     }
 
-    /** Answers the source's handshake with a position that is committed and that no other leader has passed (rule 10). */
-    public void openStream(StreamOffer offer, Consumer<StreamPosition> callback) {
-        long handshakeNumber = handshakeReader.startHandshake();
-        state.getLog().requestReadIndex(isConfirmed -> {
-            if (!isConfirmed || state.isClosed()) {
-                return;
-            }
-            OfferAssessment assessment = handshakeReader.tryRead(() -> assessOffer(offer));
-            if (assessment != null) {
-                answerOffer(offer, assessment, callback);
-                return;
-            }
-            handshakeReader.scheduleRetry(handshakeNumber, () -> openStream(offer, callback));
-        });
-    }
-
-    private void answerOffer(StreamOffer offer, OfferAssessment assessment, Consumer<StreamPosition> callback) {
-        acceptOffer(offer, assessment);
-        staleReadGuard.onInboundHandshake();
-        var position = new StreamPosition(
-                state.getValue(HeaderField.INBOUND_STREAM_ID),
-                state.getValue(HeaderField.INBOUND_BRANCH_ID),
-                getAcceptedSequence(),
-                dictionaries.listIds(),
-                offer.requestsReverseSequence()
-                        ? state.getValue(HeaderField.LAST_SEQUENCE)
-                        : StreamPosition.NOT_REPORTED,
-                assessment.history());
-        state.addCommitListener(() -> callback.accept(position));
+    /** Signals that a handshake has accepted a source that sends on {@code branchId}. */
+    public void startSession(long branchId) {
+        sourceBranchId = branchId;
+        getMissingBodies().resetScanPosition();
     }
 
     /** Stores the branch on which the source of the open stream continues. */
@@ -292,7 +228,7 @@ public final class InboundStream {
         }
         advanceCheckpoint(MutationView.of(mutation));
         if (mutation.kind() == Mutation.Kind.MERGE_CONTROL) {
-            mergeCoordinator.handleControl(mutation);
+            mergeRules.handleControl(mutation);
         } else if (mutation.kind() == Mutation.Kind.DICTIONARY) {
             dictionaries.receiveDictionary(mutation);
         } else if (mustDefer(mutation)) {
@@ -304,17 +240,16 @@ public final class InboundStream {
 
     // A refusal lasts until the disk has room, so a locked document's copy may wait in its queue instead.
     private boolean mayStore(Mutation scanEntry) {
-        var current = damageGuard.findResolvableMetadata(scanEntry.key());
-        return current == null
-                || resolver.isNewerScanEntry(scanEntry, current)
-                || resolver.mayRecord(scanEntry, current);
+        var current = damageCheck.findResolvableMetadata(scanEntry.key());
+        return current == null || mergeRules.isNewer(scanEntry, current) || mergeRules.mayRecord(scanEntry, current);
     }
 
     private boolean mustDefer(Mutation entry) {
-        var current = locks.isBlocked(entry.key()) ? null : damageGuard.findResolvableMetadata(entry.key());
+        var current = locks.isBlocked(entry.key()) ? null : damageCheck.findResolvableMetadata(entry.key());
         return current == null
                 || !resolver.canDisplaceNow(entry.key())
-                || (resolver.mayRecord(entry, current) && !resolver.canApplyNow(entry.key(), current, Resolution.LOST));
+                || (mergeRules.mayRecord(entry, current)
+                        && !resolver.canApplyNow(entry.key(), current, Resolution.LOST));
     }
 
     /** Returns null for a document that is damaged or not in memory. */
@@ -328,7 +263,7 @@ public final class InboundStream {
         try {
             return state.getContext()
                     .getStorage()
-                    .readResident(() -> Optional.ofNullable(damageGuard.findResolvableMetadata(key)))
+                    .readResident(() -> Optional.ofNullable(damageCheck.findResolvableMetadata(key)))
                     .orElse(null);
         } catch (NotResidentException _) {
             return null;
@@ -354,60 +289,6 @@ public final class InboundStream {
         return !(mutation.getKind() == Mutation.Kind.PUT || mutation.getKind().isBodyOmitted())
                 || !(resolution == Resolution.APPLIED || resolution == Resolution.CONFLICT_WON)
                 || mutation.getContent().getBodyBytes() > DocumentTable.MAX_INHERITING_BODY_BYTES;
-    }
-
-    private OfferAssessment assessOffer(StreamOffer offer) {
-        long knownStreamId = state.getValue(HeaderField.INBOUND_STREAM_ID);
-        long checkpoint = offer.streamId() > knownStreamId
-                ? Math.min(getAcceptedSequence(), inboundBranches.findSharedSequence(offer))
-                : getAcceptedSequence();
-        // The source trims only what this side has acknowledged, so a gap means that this side went backward,
-        // unless it acknowledged those mutations under a stream ID that has been replaced since.
-        boolean hasGap = offer.streamId() >= knownStreamId && checkpoint < offer.trimmedSequence();
-        boolean hasRegressed = hasGap && !replacedStreams.hasReceivedTrimmedMutations(offer);
-        return new OfferAssessment(
-                checkpoint,
-                hasRegressed,
-                hasGap && replacedStreams.hasMissedTrimmedMutations(offer),
-                offer.streamId() > knownStreamId
-                        && !hasRegressed
-                        && inboundBranches.isAncestryUnknown(offer, offer.trimmedSequence()),
-                inboundBranches.describeHistory(offer));
-    }
-
-    private void acceptOffer(StreamOffer offer, OfferAssessment assessment) {
-        long knownStreamId = state.getValue(HeaderField.INBOUND_STREAM_ID);
-        if (offer.streamId() < knownStreamId) {
-            return;
-        }
-        sourceBranchId = offer.branchId();
-        firstHandshake.recordAcceptedOffer();
-        getMissingBodies().resetScanPosition();
-        boolean isReplacement = offer.streamId() > knownStreamId;
-        if (isReplacement) {
-            replacedStreams.recordFinalCheckpoint();
-            if (assessment.mayHaveForked()) {
-                state.setValue(HeaderField.MAY_HAVE_FORKED, true);
-            }
-            inboundBranches.leaveBranch();
-            state.setValue(HeaderField.INBOUND_STREAM_ID, offer.streamId());
-            state.setValue(HeaderField.CHECKPOINT, assessment.checkpoint());
-        }
-        inboundBranches.recordBranch(offer);
-        if (getAcceptedSequence() < offer.trimmedSequence()) {
-            inboundBranches.leaveBranch();
-            state.setValue(HeaderField.CHECKPOINT, offer.trimmedSequence());
-            if (assessment.hasRegressed()) {
-                mergeCoordinator.startRecovery(StreamOffer.INITIAL_STREAM_ID);
-            }
-            if (assessment.hasMissedMutations()) {
-                // This side may have purged tombstones since the mutations that it missed.
-                state.setValue(HeaderField.RETAINED_PURGE_FLOOR, 0);
-            }
-        }
-        if (isReplacement) {
-            mergeCoordinator.onPeerStreamReplaced();
-        }
     }
 
     private void advanceCheckpoint(MutationView mutation) {

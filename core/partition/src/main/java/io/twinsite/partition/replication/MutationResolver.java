@@ -9,7 +9,6 @@ import io.twinsite.model.Metadata;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
-import io.twinsite.model.StreamOffer;
 import io.twinsite.model.VersionVector;
 import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.backlog.MissingBodies;
@@ -18,15 +17,13 @@ import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.document.PartitionClock;
 import io.twinsite.partition.expiry.DocumentExpirer;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.recovery.DisplacedVersions;
-import io.twinsite.partition.recovery.DocumentMerger;
-import io.twinsite.partition.recovery.MergeState;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.DocumentEffect;
 import io.twinsite.partition.state.HeaderField;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Gives the other site's stream entries their effects on documents and the conflict log (rules 3, 7, 9 and 10). */
+/** Gives the other site's stream entries their effects on documents and the conflict log (rules 3, 7 and 9). */
 public final class MutationResolver {
     private final LeaderState state;
     private final DocumentWriter documents;
@@ -34,27 +31,22 @@ public final class MutationResolver {
     private final ConflictWriter conflicts;
     private final MergeState merge;
     private final MissingBodies missingBodies;
-    private final DocumentMerger merger;
-    private final DisplacedVersions displacedVersions;
+    private final MergeRules mergeRules;
 
     public MutationResolver(
             LeaderState state,
             DocumentWriter documents,
             PartitionClock clock,
             ConflictWriter conflicts,
-            MergeState merge) {
+            MergeState merge,
+            Function<MutationResolver, MergeRules> mergeRulesFactory) {
         this.state = state;
         this.documents = documents;
         this.clock = clock;
         this.conflicts = conflicts;
         this.merge = merge;
         this.missingBodies = new MissingBodies(state, conflicts);
-        this.merger = new DocumentMerger(
-                state,
-                merge,
-                documents,
-                (entry, current, vector) -> storeVersion(MutationView.of(entry), current, vector));
-        this.displacedVersions = new DisplacedVersions(state, merge);
+        this.mergeRules = mergeRulesFactory.apply(this);
     }
 
     /** Decides on {@code mutation} against the newest state, and applies the decision. */
@@ -62,25 +54,17 @@ public final class MutationResolver {
         var current = documents.getMetadata(mutation.key());
         if (mutation.kind().isWrite()) {
             resolveDeferredWrite(mutation, current);
-        } else if (mutation.kind().isDisplaced()) {
-            recordDisplacedVersion(mutation, current);
-        } else if (mutation.kind() == Mutation.Kind.VECTOR_EXCHANGE) {
-            // A rebuild copies whole vectors.
-            if (!merge.isRebuilding()) {
-                new VectorExchange(state, documents).handleEntry(mutation, current);
-            }
         } else if (mutation.kind() == Mutation.Kind.EXPIRY) {
             new DocumentExpirer(state, documents).applyMarker(mutation);
-        } else if (merge.isCopying()) {
-            merger.copyDocument(mutation, current);
-        } else if (mutation.kind() == Mutation.Kind.PURGE) {
+        } else if (mutation.kind() == Mutation.Kind.PURGE && !merge.isCopying()) {
             applyPurgeMarker(mutation, current);
         } else {
-            if (merger.isUnseenLoser(mutation, current)) {
-                recordLoser(mutation, current, Reason.RECOVERY);
-            }
-            merger.mergeDocument(mutation, current);
+            mergeRules.resolveEntry(mutation, current);
         }
+    }
+
+    MergeRules getMergeRules() {
+        return mergeRules;
     }
 
     MissingBodies getMissingBodies() {
@@ -89,46 +73,29 @@ public final class MutationResolver {
 
     /** Returns false if {@code resolution} may copy the document's content, and that must wait. */
     boolean canApplyNow(Key key, Metadata current, Resolution resolution) {
-        boolean mayLose = resolution == Resolution.LOST || (resolution == Resolution.DUPLICATE && hasSourceRegressed());
+        boolean mayLose =
+                resolution == Resolution.LOST || (resolution == Resolution.DUPLICATE && merge.hasSourceRegressed());
         return mayLose ? conflicts.getWinners().canCopyNow(key, current.toMetadata()) : canDisplaceNow(key);
     }
 
     /** Returns false if replacing the document may copy it into the outbound stream, and there is no memory for that. */
     boolean canDisplaceNow(Key key) {
-        return !displacedVersions.isActive() || conflicts.getWinners().hasCapacityFor(key);
-    }
-
-    /** Returns whether {@code entry}, which is no write, may get a conflict record. */
-    boolean mayRecord(Mutation entry, DocumentMetadata current) {
-        return entry.kind().isDisplaced() || merger.isUnseenLoser(entry, current);
-    }
-
-    /** See {@link DocumentMerger#isNewer}. */
-    boolean isNewerScanEntry(Mutation entry, DocumentMetadata current) {
-        return merger.isNewer(entry, current);
+        return !merge.isPeerStreamReplaced() || conflicts.getWinners().hasCapacityFor(key);
     }
 
     void registerArrival(MutationView mutation) {
-        if (displacedVersions.isActive()) {
-            displacedVersions.registerArrival(mutation.toMutation());
+        if (merge.isPeerStreamReplaced()) {
+            mergeRules.registerArrival(mutation.toMutation());
         }
     }
 
     void applyResolution(MutationView write, Metadata current, Resolution resolution) {
-        if (merge.isCopying()) {
-            merger.copyDocument(write.toMutation(), current.toMetadata());
+        if ((merge.isMerging() || resolution == Resolution.DUPLICATE)
+                && mergeRules.interceptWrite(write.toMutation(), current.toMetadata(), resolution)) {
             return;
         }
-        boolean isWinner = resolution == Resolution.APPLIED || resolution == Resolution.CONFLICT_WON;
-        if (isWinner && merge.isMerging() && displacedVersions.isFromIncompletePeer(write.toMutation())) {
-            if (merger.mayRevivePurgedDocument(write.toMutation(), current.toMetadata())) {
-                recordLoser(write.toMutation(), current.toMetadata(), Reason.RECOVERY);
-                return;
-            }
-            displacedVersions.sendIfUnseen(write.toMutation(), current.toMetadata());
-        }
         switch (resolution) {
-            case DUPLICATE -> applyDuplicate(write.toMutation(), current.toMetadata());
+            case DUPLICATE -> state.getContext().countEvent(StoreCounter.DUPLICATES);
             case APPLIED -> storeWinner(write, current);
             case CONFLICT_WON -> {
                 storeWinner(write, current);
@@ -169,7 +136,7 @@ public final class MutationResolver {
     }
 
     /** Without {@code mergedVector}, only the vector entry of the version's site changes. */
-    private void storeVersion(MutationView entry, Metadata current, @Nullable VersionVector mergedVector) {
+    public void storeVersion(MutationView entry, Metadata current, @Nullable VersionVector mergedVector) {
         var key = entry.getKey();
         if (!clock.observeTimestamp(entry.getTimestamp())) {
             state.getContext().countEvent(StoreCounter.FUTURE_TIMESTAMPS);
@@ -191,65 +158,10 @@ public final class MutationResolver {
         }
     }
 
-    // After the source went backward, a vector entry from a write that it forgot may cover a write that is new.
-    private void applyDuplicate(Mutation write, DocumentMetadata current) {
-        boolean isNew = hasSourceRegressed() && !merger.isIdentical(write, current);
-        if (isNew) {
-            if (displacedVersions.isFromIncompletePeer(write)) {
-                handleReissuedVersion(write, current);
-            }
-            recordLoser(write, current, Reason.RECOVERY);
-        } else {
-            state.getContext().countEvent(StoreCounter.DUPLICATES);
-        }
-    }
-
-    // A log holds one record per version. If two writes that share one both lose, their source records the second.
-    private void handleReissuedVersion(Mutation write, DocumentMetadata current) {
-        if (write.version().equals(current.version())) {
-            if (!write.kind().isBodyOmitted() || isAheadOfClock(write)) {
-                // The forgotten write then counts as unseen if a later write displaces it.
-                displacedVersions.unregisterArrival(write);
-            }
-        } else if (conflicts.hasRecord(write.key(), write.version()) && isOtherLoser(write)) {
-            displacedVersions.unregisterArrival(write);
-            displacedVersions.sendBack(write);
-        }
-    }
-
-    private boolean isOtherLoser(Mutation write) {
-        var conflict = conflicts.getRecord(write.key(), write.version());
-        if (write.kind().isBodyOmitted() || conflict.bodyState() != BodyState.PRESENT) {
-            return isAheadOfClock(write);
-        }
-        return !merger.isSameWrite(write, conflict.loserDeleted(), conflict.loserContent());
-    }
-
-    // Without bodies to compare, an equal version means a replay of the same write, unless it has counted upward.
-    private boolean isAheadOfClock(Mutation write) {
-        return write.version().timestamp()
-                > Math.max(
-                        state.getValue(HeaderField.HYBRID_CLOCK),
-                        state.getContext().getWallNanos());
-    }
-
-    // A write of this site has seen the earlier ones that its history retains.
-    private void recordDisplacedVersion(Mutation entry, DocumentMetadata current) {
-        var version = entry.version();
-        boolean hasSuccessor = current.version().isNewerThan(version);
-        boolean wasSeen = hasSuccessor && merge.isRetainedVersion(version);
-        if (!wasSeen) {
-            recordLoser(entry, hasSuccessor ? current : DocumentMetadata.ABSENT, Reason.RECOVERY);
-        }
-    }
-
-    private boolean hasSourceRegressed() {
-        return state.getValue(HeaderField.INBOUND_STREAM_ID) != StreamOffer.INITIAL_STREAM_ID;
-    }
-
-    private void recordLoser(Mutation write, DocumentMetadata winner, Reason reason) {
+    /** Adds the conflict record of the other site's {@code write}, unless a replay has added it. */
+    public void recordLoser(Mutation write, DocumentMetadata winner, Reason reason) {
         boolean mayHaveRecord = reason == Reason.RECOVERY
-                || hasSourceRegressed()
+                || merge.hasSourceRegressed()
                 || write.version().timestamp() <= state.getValue(HeaderField.REINSERTED_TIMESTAMP);
         if (mayHaveRecord && conflicts.hasRecord(write.key(), write.version())) {
             return;

@@ -2,26 +2,17 @@ package io.twinsite.partition.replication;
 
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationViews;
-import io.twinsite.model.PeerReachability;
 import io.twinsite.model.StreamControls;
 import io.twinsite.model.StreamPosition;
-import io.twinsite.partition.api.StreamProgress;
 import io.twinsite.partition.dictionary.PartitionDictionaries;
 import io.twinsite.partition.proposal.CommitListener;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.recovery.BranchRenewal;
-import io.twinsite.partition.recovery.FirstHandshake;
-import io.twinsite.partition.recovery.HandshakeReader;
-import io.twinsite.partition.recovery.MergeCoordinator;
-import io.twinsite.partition.recovery.StaleReadGuard;
-import io.twinsite.partition.recovery.StreamIdentity;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.storage.MutationLog;
 import io.twinsite.storage.PendingLoads;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,114 +22,24 @@ public final class OutboundStream {
 
     private final LeaderState state;
     private final MutationLog mutationLog;
-    private final StreamIdentity identity;
-    private final BranchRenewal branchRenewal;
-    private final MergeCoordinator mergeCoordinator;
+    private final BacklogReader backlogReader;
     private final PartitionDictionaries dictionaries;
-    private final StaleReadGuard staleReadGuard;
-    private final FirstHandshake firstHandshake;
-    private final HandshakeReader handshakeReader;
-    private final HandshakeReader progressReader;
     private final PendingLoads loads = new PendingLoads();
     private StreamControls controls;
     private boolean isTrimTimerRunning;
 
-    public OutboundStream(
-            LeaderState state,
-            StreamIdentity identity,
-            BranchRenewal branchRenewal,
-            MergeCoordinator mergeCoordinator,
-            StaleReadGuard staleReadGuard,
-            PartitionDictionaries dictionaries,
-            FirstHandshake firstHandshake) {
+    public OutboundStream(LeaderState state, BacklogReader backlogReader, PartitionDictionaries dictionaries) {
         this.state = state;
         this.mutationLog = state.getCommitted().getStorage().getMutationLog();
-        this.identity = identity;
-        this.branchRenewal = branchRenewal;
-        this.mergeCoordinator = mergeCoordinator;
+        this.backlogReader = backlogReader;
         this.dictionaries = dictionaries;
-        this.staleReadGuard = staleReadGuard;
-        this.firstHandshake = firstHandshake;
-        this.handshakeReader = new HandshakeReader(state);
-        this.progressReader = new HandshakeReader(state);
         this.controls = new StreamControls(
                 state.getValue(HeaderField.STREAM_PAUSED), state.getValue(HeaderField.BANDWIDTH_LIMIT));
     }
 
-    public StreamIdentity getIdentity() {
-        return identity;
-    }
-
-    public BranchRenewal getBranchRenewal() {
-        return branchRenewal;
-    }
-
-    /** Tells {@code callback} whether the stream may resume at {@code position}; starts a merge if this side went backward. */
-    public void verifyPosition(StreamPosition position, Consumer<Boolean> callback) {
-        long handshakeNumber = handshakeReader.startHandshake();
-        var assessment = handshakeReader.tryRead(() -> identity.assessPosition(position));
-        if (assessment == null) {
-            handshakeReader.scheduleRetry(handshakeNumber, () -> verifyPosition(position, callback));
-            return;
-        }
-        if (assessment.mayHaveForked()) {
-            state.setValue(HeaderField.MAY_HAVE_FORKED, true);
-        }
-        if (assessment.hasRegressed()) {
-            mergeCoordinator.startRecovery(position.streamId());
-        }
-        firstHandshake.scheduleCompletion(position, () -> completeHandshake(position, callback));
-    }
-
-    /** Makes a partition that started empty serve what it has, without waiting for the other site. */
-    public void serveEmpty(CommitListener listener) {
-        identity.logEmptyBranch();
-        mergeCoordinator.abandonFirstCopy();
-        state.addCommitListener(listener);
-    }
-
-    private void completeHandshake(StreamPosition position, Consumer<Boolean> callback) {
-        staleReadGuard.onOutboundHandshake();
-        boolean canResume = position.streamId() == state.getValue(HeaderField.OUTBOUND_STREAM_ID)
-                && position.checkpoint() >= state.getValue(HeaderField.TRIMMED_SEQUENCE);
-        if (canResume) {
-            identity.logBranch();
-            dictionaries.synchronizeTarget(position);
-        }
-        state.addCommitListener(() -> callback.accept(canResume));
-    }
-
-    /** Starts making the partition a copy of the other site's, or returns false if another merge is in progress. */
-    public boolean startRebuild(CommitListener listener) {
-        boolean isRebuilding = mergeCoordinator.startRebuild();
-        if (isRebuilding) {
-            state.addCommitListener(listener);
-        }
-        return isRebuilding;
-    }
-
-    /** See {@link StaleReadGuard#needsPeerProgress}. With {@link #serveEmpty}, an operator has accepted the loss. */
-    public boolean needsPeerProgress() {
-        return staleReadGuard.needsPeerProgress() && !identity.isServingAlone();
-    }
-
-    /** See {@link StaleReadGuard#isAwaitingPeerLeader}. */
-    public boolean isAwaitingPeerLeader() {
-        return staleReadGuard.isAwaitingPeerLeader();
-    }
-
-    /** Stops answers from old documents if {@code progress} shows a loss. Only a handshake starts the merge. */
-    public void comparePeerProgress(StreamProgress progress) {
-        Boolean isBehind = progressReader.tryRead(() -> identity.isBehindPeer(progress));
-        if (isBehind == null) {
-            progressReader.scheduleRetry(progressReader.startHandshake(), () -> comparePeerProgress(progress));
-        } else if (isBehind) {
-            staleReadGuard.onLossReported();
-        }
-    }
-
-    public void setPeerReachability(PeerReachability reachability) {
-        staleReadGuard.setPeerReachability(reachability);
+    /** Signals that a handshake has verified the target's {@code position}. */
+    public void startSession(StreamPosition position) {
+        dictionaries.synchronizeTarget(position);
     }
 
     /** Returns the dictionaries that must precede the entries of the session that was verified last. */
@@ -185,7 +86,7 @@ public final class OutboundStream {
 
     /** Makes {@code page} the mutations of {@link #readMutations}, without copying them. It is valid until the log changes. */
     public void viewMutations(long fromSequence, int maxBytes, MutationViews page) {
-        mergeCoordinator.viewMutations(fromSequence, maxBytes, page);
+        backlogReader.viewMutations(fromSequence, maxBytes, page);
         dictionaries.makeDecodableAtTarget(page, maxBytes);
     }
 

@@ -7,7 +7,6 @@ import io.twinsite.partition.document.TombstoneRow;
 import io.twinsite.partition.lock.LockManager;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
-import io.twinsite.partition.recovery.MergeState;
 import io.twinsite.partition.state.Table;
 import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.storage.PendingLoads;

@@ -9,7 +9,6 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Site;
-import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
@@ -141,12 +140,10 @@ class BodyCompressionTest {
     void sendsDictionaryAheadOfBacklogToWipedTarget() {
         long lastSequence = east.getStatus().lastSequence();
         var stream = east.getPartition().getOutboundStream();
-        east.getPartition().getInboundStream().openStream(new StreamOffer(0, 0, 1, 0, 0), _ -> {});
-        east.runUntilIdle();
-        stream.verifyPosition(new StreamPosition(0, StreamPosition.NO_BRANCH, 0), _ -> {});
+        stream.startSession(new StreamPosition(0, StreamPosition.NO_BRANCH, 0));
         east.runUntilIdle();
 
-        stream.verifyPosition(new StreamPosition(0, StreamPosition.NO_BRANCH, lastSequence - 1), _ -> {});
+        stream.startSession(new StreamPosition(0, StreamPosition.NO_BRANCH, lastSequence - 1));
         east.putDocument(KEY, lastBody);
 
         var mutations = stream.readMutations(lastSequence, Integer.MAX_VALUE);

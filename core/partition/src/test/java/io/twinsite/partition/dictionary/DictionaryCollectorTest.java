@@ -267,17 +267,6 @@ class DictionaryCollectorTest {
     }
 
     @Test
-    void givesRepairsRawCopyOfBodyWhoseDictionaryExpiresSoon() {
-        var records = east.getPartition().getRecords();
-        var version = east.getMetadata(KEY).version();
-        assertThat(records.readContentCopy(KEY, version, false).encoding()).isEqualTo(BodyCompressor.ENCODING);
-
-        advanceBothSites(LIFETIME.minusDays(1));
-
-        assertThat(records.readContentCopy(KEY, version, false).body()).isEqualTo(Requests.toBytes(BODY));
-    }
-
-    @Test
     void rewritesNothingOnFullDisk() {
         west.getContext().setMergeSpaceFinder(_ -> MergeSpace.SCARCE);
 

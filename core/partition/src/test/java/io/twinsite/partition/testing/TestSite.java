@@ -78,7 +78,7 @@ public final class TestSite {
                                     .context
                                     .getDeferredReplies()
                                     .completeWaiter(address.waiterId(), response));
-            partition = new Partition(0, context, log);
+            partition = new Partition(0, context, log, (_, _) -> new HealthyReplicaHooks());
             appliedIndex = partition.getAppliedIndex();
         }
 

@@ -1,7 +1,7 @@
 package io.twinsite.shard.repair;
 
 import io.twinsite.model.Version;
-import io.twinsite.partition.repair.RecordRepair;
+import io.twinsite.recovery.repair.RecordRepair;
 import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;

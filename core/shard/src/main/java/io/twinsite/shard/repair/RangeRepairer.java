@@ -2,10 +2,10 @@ package io.twinsite.shard.repair;
 
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
-import io.twinsite.partition.salvage.DamagedState;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.MultiRaft;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.recovery.repair.DamagedState;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.peer.PeerShards;

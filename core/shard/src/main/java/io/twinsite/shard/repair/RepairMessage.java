@@ -7,7 +7,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Version;
-import io.twinsite.partition.repair.MetadataCopy;
+import io.twinsite.recovery.repair.MetadataCopy;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

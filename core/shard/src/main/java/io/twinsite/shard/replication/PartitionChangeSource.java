@@ -7,8 +7,10 @@ import io.twinsite.model.StreamControls;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
 import io.twinsite.partition.Partition;
-import io.twinsite.partition.recovery.StreamIdentity;
 import io.twinsite.partition.replication.OutboundStream;
+import io.twinsite.recovery.LeaderRecovery;
+import io.twinsite.recovery.resync.OutboundHandshake;
+import io.twinsite.recovery.resync.StreamIdentity;
 import io.twinsite.replicator.api.ChangeSource;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** A partition's outbound stream, for the duration of one leadership. */
 public final class PartitionChangeSource implements ChangeSource {
     private final OutboundStream stream;
+    private final OutboundHandshake handshake;
     private final StreamIdentity identity;
 
     public PartitionChangeSource(Partition partition) {
         this.stream = partition.getOutboundStream();
-        this.identity = stream.getIdentity();
+        this.handshake = LeaderRecovery.of(partition).getOutboundHandshake();
+        this.identity = handshake.getIdentity();
     }
 
     @Override
@@ -37,17 +41,17 @@ public final class PartitionChangeSource implements ChangeSource {
 
     @Override
     public void verifyPosition(StreamPosition position, Consumer<Boolean> callback) {
-        stream.verifyPosition(position, callback);
+        handshake.verifyPosition(position, callback);
     }
 
     @Override
     public long getReportedBranchId() {
-        return stream.getBranchRenewal().getReportedBranchId();
+        return handshake.getBranchRenewal().getReportedBranchId();
     }
 
     @Override
     public void confirmBranch(long branchId) {
-        stream.getBranchRenewal().confirmBranch(branchId);
+        handshake.getBranchRenewal().confirmBranch(branchId);
     }
 
     @Override
@@ -102,6 +106,6 @@ public final class PartitionChangeSource implements ChangeSource {
 
     @Override
     public void setPeerReachability(PeerReachability reachability) {
-        stream.setPeerReachability(reachability);
+        handshake.setPeerReachability(reachability);
     }
 }

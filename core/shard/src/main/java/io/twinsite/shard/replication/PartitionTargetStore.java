@@ -13,6 +13,8 @@ import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.backlog.MissingBodies;
 import io.twinsite.partition.replication.InboundStream;
+import io.twinsite.recovery.LeaderRecovery;
+import io.twinsite.recovery.resync.InboundHandshake;
 import io.twinsite.replicator.api.MetadataResult;
 import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.shard.space.InboundAdmission;
@@ -29,6 +31,7 @@ public final class PartitionTargetStore implements TargetStore {
 
     private final Partition partition;
     private final InboundStream stream;
+    private final InboundHandshake handshake;
     private final MissingBodies missingBodies;
     private final InboundAdmission admission;
     private final InboundThrottle throttle;
@@ -59,12 +62,13 @@ public final class PartitionTargetStore implements TargetStore {
         this.partition = partition;
         this.admission = new InboundAdmission(hasDiskSpace);
         this.stream = partition.getInboundStream();
+        this.handshake = LeaderRecovery.of(partition).getInboundHandshake();
         this.missingBodies = stream.getMissingBodies();
     }
 
     @Override
     public void openStream(StreamOffer offer, Consumer<StreamPosition> callback) {
-        stream.openStream(offer, callback);
+        handshake.openStream(offer, callback);
     }
 
     @Override

@@ -6,6 +6,8 @@ import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.StreamProgress;
+import io.twinsite.recovery.LeaderRecovery;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.peer.PeerShards;
@@ -58,7 +60,10 @@ public final class ProgressExchange {
                 index = previewedPartitions.nextSetBit(index + 1)) {
             Partition partition = partitions[index];
             previewedPartitions.set(
-                    index, partition != null && nowNanos - previewDeadlineNanos < 0 && partition.previewLog());
+                    index,
+                    partition != null
+                            && nowNanos - previewDeadlineNanos < 0
+                            && ReplicaRecovery.of(partition).previewLog());
         }
         if (nowNanos - nextRequestNanos >= 0) {
             nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
@@ -73,9 +78,9 @@ public final class ProgressExchange {
             int index = reader.readVarInt();
             Partition partition = findPartition(index);
             if (partition != null) {
-                previewedPartitions.set(index, partition.previewLog());
+                previewedPartitions.set(index, ReplicaRecovery.of(partition).previewLog());
                 report.writeVarLong(index);
-                partition.getStreamProgress().writeTo(report);
+                ReplicaRecovery.of(partition).getStreamProgress().writeTo(report);
             }
         }
         if (report.getSize() > 0) {
@@ -88,7 +93,7 @@ public final class ProgressExchange {
             Partition partition = findPartition(reader.readVarInt());
             var progress = StreamProgress.readFrom(reader);
             if (partition != null && needsPeerProgress(partition)) {
-                partition.getOutboundStream().comparePeerProgress(progress);
+                LeaderRecovery.of(partition).getOutboundHandshake().comparePeerProgress(progress);
             }
         }
     }
@@ -112,6 +117,7 @@ public final class ProgressExchange {
     }
 
     private static boolean needsPeerProgress(Partition partition) {
-        return partition.isLeader() && partition.getOutboundStream().needsPeerProgress();
+        return partition.isLeader()
+                && LeaderRecovery.of(partition).getOutboundHandshake().needsPeerProgress();
     }
 }

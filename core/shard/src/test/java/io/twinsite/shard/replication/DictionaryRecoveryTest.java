@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
 import io.twinsite.partition.compression.BodyCompressor;
+import io.twinsite.partition.compression.CompressionSettings;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -32,5 +34,24 @@ class DictionaryRecoveryTest {
 
         var lateDocument = pair.west.getDocumentTable().getDocument(Key.of("late"));
         assertThat(lateDocument.content().encoding()).isEqualTo(BodyCompressor.ENCODING);
+    }
+
+    @Test
+    void givesRepairsRawCopyOfBodyWhoseDictionaryExpiresSoon() {
+        IntStream.range(0, 200).forEach(index -> pair.east.writeDocument("key-" + index, "body-" + index));
+        pair.waitUntilConverged();
+        pair.east.writeDocument("late", "compressed");
+        pair.waitUntilConverged();
+        var records = ReplicaRecovery.of(pair.east.getPartition()).getRecords();
+        var version = pair.east.readDocuments().get("late").version();
+        assertThat(records.readContentCopy(Key.of("late"), version, false).encoding())
+                .isEqualTo(BodyCompressor.ENCODING);
+
+        pair.east.clockOffsetNanos =
+                CompressionSettings.DEFAULTS.dictionaryLifetime().minusDays(1).toNanos();
+        pair.advanceTime(PartitionPair.TURN);
+
+        assertThat(PartitionHost.decodeBody(records.readContentCopy(Key.of("late"), version, false)))
+                .isEqualTo("compressed");
     }
 }

@@ -8,6 +8,8 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
+import io.twinsite.recovery.LeaderRecovery;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -50,7 +52,7 @@ class EmptyPartitionTest {
                 new Request.Lock(KEY, 100))) {
             assertThat(pair.submitRepeatedly(emptied, request, OBSERVATION)).containsOnly("OVERLOADED");
         }
-        assertThat(emptied.getPartition().isAwaitingPeer()).isTrue();
+        assertThat(ReplicaRecovery.of(emptied.getPartition()).isAwaitingPeer()).isTrue();
     }
 
     @ParameterizedTest
@@ -60,7 +62,7 @@ class EmptyPartitionTest {
         pair.setLinkStalled(false);
 
         assertThat(pair.submitRepeatedly(emptied, READ, OBSERVATION)).containsOnly("OVERLOADED", "original");
-        assertThat(emptied.getPartition().isAwaitingPeer()).isFalse();
+        assertThat(ReplicaRecovery.of(emptied.getPartition()).isAwaitingPeer()).isFalse();
     }
 
     @ParameterizedTest
@@ -204,12 +206,12 @@ class EmptyPartitionTest {
         pair.advanceTime(OBSERVATION);
         pair.setLinkStalled(true);
         assertThat(emptied.getStatus().recoveryState()).isEqualTo(RecoveryState.REBUILDING);
-        assertThat(emptied.getPartition().isAwaitingPeer()).isTrue();
+        assertThat(ReplicaRecovery.of(emptied.getPartition()).isAwaitingPeer()).isTrue();
 
         emptied.serveEmpty();
 
         assertThat(pair.submitRepeatedly(emptied, INSERT, OBSERVATION)).containsOnlyOnce("Written");
-        assertThat(emptied.getPartition().isAwaitingPeer()).isFalse();
+        assertThat(ReplicaRecovery.of(emptied.getPartition()).isAwaitingPeer()).isFalse();
         pair.waitUntilConverged();
         assertThat(pair.describeConflicts()).containsExactly("RECOVERY original");
     }
@@ -225,7 +227,7 @@ class EmptyPartitionTest {
         pair.advanceTime(OBSERVATION);
 
         assertThat(emptied.getStatus().recoveryState()).isEqualTo(RecoveryState.REBUILDING);
-        assertThat(emptied.getPartition().isAwaitingPeer()).isFalse();
+        assertThat(ReplicaRecovery.of(emptied.getPartition()).isAwaitingPeer()).isFalse();
     }
 
     @Test
@@ -254,7 +256,10 @@ class EmptyPartitionTest {
     }
 
     private boolean isServingAlone() {
-        return emptied.getPartition().getOutboundStream().getIdentity().isServingAlone();
+        return LeaderRecovery.of(emptied.getPartition())
+                .getOutboundHandshake()
+                .getIdentity()
+                .isServingAlone();
     }
 
     private void wipeWithLinkCut(History history) {

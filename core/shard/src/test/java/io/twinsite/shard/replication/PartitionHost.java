@@ -32,6 +32,8 @@ import io.twinsite.partition.shard.SiteTime;
 import io.twinsite.partition.state.Table;
 import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.recovery.LeaderRecovery;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.replicator.Replicator;
 import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.shard.space.InboundThrottle;
@@ -182,7 +184,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
     }
 
     long getStreamId() {
-        return partition.getOutboundStream().getIdentity().getStreamId();
+        return LeaderRecovery.of(partition).getOutboundHandshake().getIdentity().getStreamId();
     }
 
     void writeDocument(String key, String body) {
@@ -233,7 +235,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
     }
 
     boolean startRebuild() {
-        return partition.getOutboundStream().startRebuild(() -> {});
+        return LeaderRecovery.of(partition).getOutboundHandshake().startRebuild(() -> {});
     }
 
     Map<String, ReplicatedState> readDocuments() {
@@ -294,7 +296,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
     }
 
     void serveEmpty() {
-        partition.getOutboundStream().serveEmpty(() -> {});
+        LeaderRecovery.of(partition).getOutboundHandshake().serveEmpty(() -> {});
     }
 
     private void startLeadership(Backup backup) {
@@ -340,7 +342,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
                 pair.random,
                 (_, buffer, length) -> outgoingFrames.add(Arrays.copyOf(buffer, length)),
                 _ -> isRemoteLeaderKnown ? REMOTE_NODE : 0);
-        partition = new Partition(0, context, this);
+        partition = new Partition(0, context, this, ReplicaRecovery::new);
         recordedSequence = getStatus().lastSequence();
         partition.apply(partition.getAppliedIndex() + 1, new byte[0], 0);
         partition.onLeadershipAcquired(partition.getAppliedIndex());

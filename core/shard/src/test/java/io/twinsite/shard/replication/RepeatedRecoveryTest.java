@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.twinsite.model.StreamOffer;
 import io.twinsite.partition.api.Verdict;
+import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
@@ -301,8 +302,8 @@ class RepeatedRecoveryTest {
         PartitionHost target = isWrittenAtRestoredSite ? pair.west : pair.east;
         writeDocument(source, "first");
         var write = pair.allWrites.getLast();
-        Supplier<Verdict> verdictQuery = () -> source.getPartition()
-                .findWriteEvidence(write.key(), write.version())
+        Supplier<Verdict> verdictQuery = () -> LeaderRecovery.findWriteEvidence(
+                        source.getPartition(), write.key(), write.version())
                 .decideVerdict(sequence -> target.getQueries().findVerdict(write.key(), write.version(), sequence));
         assertThat(verdictQuery.get()).isEqualTo(Verdict.APPLIED);
         var backup = pair.east.createBackup();

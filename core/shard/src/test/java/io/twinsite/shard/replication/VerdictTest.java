@@ -6,6 +6,7 @@ import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.Verdict;
+import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.shard.replication.PartitionHost.AcknowledgedWrite;
 import io.twinsite.shard.replication.PartitionHost.Backup;
@@ -119,8 +120,7 @@ class VerdictTest {
     }
 
     private Verdict findVerdict(AcknowledgedWrite write) {
-        return east.getPartition()
-                .findWriteEvidence(write.key(), write.version())
+        return LeaderRecovery.findWriteEvidence(east.getPartition(), write.key(), write.version())
                 .decideVerdict(sequence -> west.getQueries().findVerdict(write.key(), write.version(), sequence));
     }
 }

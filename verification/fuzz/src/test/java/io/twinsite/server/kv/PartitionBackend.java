@@ -17,6 +17,7 @@ import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.shard.admission.RequestBatch;
 import io.twinsite.storage.EngineOptions;
@@ -45,7 +46,7 @@ final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
     PartitionBackend() {
         var storage = new MemoryEngine(EngineOptions.createDefault(1, 1)).getShard(0);
         context = new ShardContext(Site.EAST, this, new SplittableRandom(1), SETTINGS, storage, dictionaries, _ -> {});
-        partition = new Partition(0, context, this);
+        partition = new Partition(0, context, this, ReplicaRecovery::new);
         partition.apply(++lastIndex, new byte[0], 0);
         partition.onLeadershipAcquired(1);
     }

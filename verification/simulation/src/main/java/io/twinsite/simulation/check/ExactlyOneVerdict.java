@@ -6,6 +6,7 @@ import io.twinsite.model.Site;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.Verdict;
+import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import java.util.List;
 
@@ -30,7 +31,10 @@ record ExactlyOneVerdict(SimulatedCluster cluster, CommitHistory history) implem
                     status,
                     conflicts.size());
             conflicts.forEach(conflict -> checkRecord(group.site(), conflict));
-            long streamId = leader.partition().getOutboundStream().getIdentity().getStreamId();
+            long streamId = LeaderRecovery.of(leader.partition())
+                    .getOutboundHandshake()
+                    .getIdentity()
+                    .getStreamId();
             Violation.checkThat(
                     streamId == StreamOffer.INITIAL_STREAM_ID,
                     "rule 10: a stream was replaced although no site went backward",

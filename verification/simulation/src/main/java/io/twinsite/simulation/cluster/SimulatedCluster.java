@@ -7,6 +7,7 @@ import io.twinsite.model.ShardId;
 import io.twinsite.model.Site;
 import io.twinsite.partition.Partition;
 import io.twinsite.raft.Membership;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
@@ -123,7 +124,9 @@ public final class SimulatedCluster {
     /** Returns whether no running replica of {@code group} can read the metadata of {@code key}. */
     public boolean isMetadataLost(GroupId group, Key key) {
         return listReplicas(group).stream()
-                .map(replica -> replica.partition().getRecords().readMetadataCopy(ScanOrder.getPosition(key)))
+                .map(replica -> ReplicaRecovery.of(replica.partition())
+                        .getRecords()
+                        .readMetadataCopy(ScanOrder.getPosition(key)))
                 .noneMatch(copy -> copy.metadataByKey().containsKey(key));
     }
 

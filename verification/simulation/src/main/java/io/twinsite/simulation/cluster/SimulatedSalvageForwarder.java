@@ -1,7 +1,9 @@
 package io.twinsite.simulation.cluster;
 
 import io.twinsite.partition.api.SalvagedItem;
-import io.twinsite.partition.salvage.WriteOrder;
+import io.twinsite.recovery.LeaderRecovery;
+import io.twinsite.recovery.ReplicaRecovery;
+import io.twinsite.recovery.salvage.WriteOrder;
 import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -46,7 +48,8 @@ final class SimulatedSalvageForwarder {
             return;
         }
         var order = new WriteOrder(
-                node.getId().site(), leaderReplica.get().partition().getReturnedTimestamp());
+                node.getId().site(),
+                ReplicaRecovery.of(leaderReplica.get().partition()).getReturnedTimestamp());
         file.items().forEach(order::registerItem);
         List<SalvagedItem> batch = file.items().stream().map(order::annotateItem).toList().stream()
                 .skip(firstIndex)
@@ -60,8 +63,10 @@ final class SimulatedSalvageForwarder {
                 receiver -> receiver.queueInput(file.partition(), 0, shard -> {
                     var partition = shard.findPartition(file.partition());
                     if (partition != null && receiver.hasDiskSpace()) {
-                        partition.reinsertItems(
-                                batch, count -> sendMessage(leader, node, _ -> recordCommit(file, firstIndex, count)));
+                        LeaderRecovery.reinsertItems(
+                                partition,
+                                batch,
+                                count -> sendMessage(leader, node, _ -> recordCommit(file, firstIndex, count)));
                     }
                 }));
     }

@@ -2,7 +2,7 @@ package io.twinsite.simulation.cluster;
 
 import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.SalvagedItem;
-import io.twinsite.partition.salvage.SalvageStore;
+import io.twinsite.recovery.salvage.SalvageStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -11,6 +11,7 @@ import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.GroupStatus.BlockedCause;
 import io.twinsite.raft.Membership;
 import io.twinsite.raft.RecoveryEpochs;
+import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.shard.placement.PlacementOrder;
 import io.twinsite.shard.placement.RecoveryPlanner;
 import io.twinsite.simulation.cluster.Disaster;
@@ -148,7 +149,7 @@ record DamageOperator(SimulatedCluster cluster, Consumer<Disaster> disasterListe
                 leader.process()
                         .deliverInput(
                                 lost.partition(),
-                                _ -> leader.partition().acceptLoss(key, response -> {
+                                _ -> LeaderRecovery.acceptLoss(leader.partition(), key, response -> {
                                     if (isMetadataLost
                                             && response instanceof Response.Failure failure
                                             && failure.message().contains("holds an intact copy")) {

@@ -2,6 +2,8 @@ package io.twinsite.simulation.fault;
 
 import io.twinsite.model.Site;
 import io.twinsite.raft.GroupStatus.BlockedCause;
+import io.twinsite.recovery.LeaderRecovery;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.shard.placement.PlacementOrder;
 import io.twinsite.shard.placement.RecoveryPlanner;
 import io.twinsite.shard.placement.SiteReplicas;
@@ -127,9 +129,10 @@ final class Disasters {
 
     private void serveEmpty() {
         new ProcessFaults(cluster).runOnLeader(cluster.getNodes(site).getFirst(), leader -> {
-            if (leader.partition().isLeader() && leader.partition().isAwaitingPeer()) {
+            if (leader.partition().isLeader()
+                    && ReplicaRecovery.of(leader.partition()).isAwaitingPeer()) {
                 scheduler.addCoverage("recovery.overrides", 1);
-                leader.partition().getOutboundStream().serveEmpty(() -> {});
+                LeaderRecovery.of(leader.partition()).getOutboundHandshake().serveEmpty(() -> {});
             }
         });
     }
@@ -211,7 +214,7 @@ final class Disasters {
     private Runnable rebuildPartition() {
         return new ProcessFaults(cluster).runOnLeader(cluster.getNodes(site).getFirst(), leader -> {
             recordDisaster(List.of(leader.group()), Kind.PARTIAL);
-            leader.partition().getOutboundStream().startRebuild(() -> {});
+            LeaderRecovery.of(leader.partition()).getOutboundHandshake().startRebuild(() -> {});
         });
     }
 

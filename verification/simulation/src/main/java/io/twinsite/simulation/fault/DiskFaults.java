@@ -1,6 +1,7 @@
 package io.twinsite.simulation.fault;
 
 import io.twinsite.model.Site;
+import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
@@ -206,7 +207,7 @@ final class DiskFaults {
     private boolean isCaughtUp(Replica replica) {
         return !replica.getRaftStatus().isRecovering()
                 && replica.hasIntactDocuments()
-                && replica.partition().getRecords().getUnflushedCopyCount() == 0
+                && ReplicaRecovery.of(replica.partition()).getRecords().getUnflushedCopyCount() == 0
                 && (replica.partition().isLeader()
                         || cluster.findLeader(replica.group()).stream()
                                 .flatMap(leader -> leader.getRaftStatus().followers().stream())
