@@ -20,20 +20,12 @@ public interface DocumentTable {
     DocumentMetadata getMetadata(Key key);
 
     /**
-     * Returns the metadata of {@code key} without reading a record, or null if it is absent or not cached. The change
-     * sequence may be 0, and the local attributes {@link Attributes#INHERITED}. Only hashes may have identified the key.
+     * Copies the metadata of {@code key} to {@code target} without reading a record, or returns false if it is absent or not
+     * cached. The change sequence may be 0, and the local attributes {@link Attributes#INHERITED}. Only hashes may have
+     * identified the key.
      */
-    default @Nullable DocumentMetadata findCachedMetadata(Key key) {
-        return null;
-    }
-
-    /** Like {@link #findCachedMetadata}, but fills {@code target}, or returns false. */
     default boolean tryReadCachedMetadata(Key key, MetadataView target) {
-        DocumentMetadata metadata = findCachedMetadata(key);
-        if (metadata != null) {
-            target.copyFrom(metadata);
-        }
-        return metadata != null;
+        return false;
     }
 
     /** Loads the index slots of {@code key} into the processor's cache, and returns an arbitrary value. */
@@ -53,7 +45,7 @@ public interface DocumentTable {
     @Nullable
     Document getDocumentWithoutBody(Key key);
 
-    /** Like {@link #getDocument}, with metadata that may be that of {@link #findCachedMetadata}. Usually reads one record. */
+    /** Like {@link #getDocument}, with metadata that may be that of {@link #tryReadCachedMetadata}. Usually reads one record. */
     default @Nullable Document getDocumentWithoutAttributes(Key key) {
         return getDocument(key);
     }

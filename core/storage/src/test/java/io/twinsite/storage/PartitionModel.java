@@ -10,6 +10,7 @@ import io.twinsite.model.ContentView;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.MetadataView;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.RecordView;
 import io.twinsite.model.RecordWriter;
@@ -51,6 +52,11 @@ public final class PartitionModel {
     }
 
     /** Returns a document whose metadata and body derive from {@code timestamp}. */
+    public static DocumentMetadata findCachedMetadata(DocumentTable table, Key key) {
+        var view = new MetadataView();
+        return table.tryReadCachedMetadata(key, view) ? view.toMetadata() : null;
+    }
+
     public static Document createDocument(Key key, long timestamp, int bodyBytes) {
         byte[] body = new byte[bodyBytes];
         new SplittableRandom(timestamp).nextBytes(body);
@@ -245,7 +251,7 @@ public final class PartitionModel {
     /** Checks whatever {@code table} answers about {@code key} without a read. */
     public static void assertCacheIsExact(DocumentTable table, Key key, @Nullable Document expected) {
         DocumentMetadata metadata = expected == null ? DocumentMetadata.ABSENT : expected.metadata();
-        DocumentMetadata cached = table.findCachedMetadata(key);
+        DocumentMetadata cached = findCachedMetadata(table, key);
         if (cached != null) {
             assertThat(cached)
                     .isEqualTo(new DocumentMetadata(

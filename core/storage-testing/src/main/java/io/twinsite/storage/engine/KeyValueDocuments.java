@@ -8,6 +8,7 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.MetadataView;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.ExpiredKeys;
 import io.twinsite.storage.ScanOrder;
@@ -50,12 +51,14 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
 
     /** Returns as little as the contract allows, so that tests notice a caller that relies on more. */
     @Override
-    public @Nullable DocumentMetadata findCachedMetadata(Key key) {
+    public boolean tryReadCachedMetadata(Key key, MetadataView target) {
         DocumentMetadata metadata = getMetadata(key);
-        return metadata == null || metadata.deleted()
-                ? null
-                : new DocumentMetadata(
-                        metadata.version(), metadata.vector(), false, metadata.cas(), 0, Attributes.INHERITED);
+        if (metadata == null || metadata.deleted()) {
+            return false;
+        }
+        target.copyFrom(new DocumentMetadata(
+                metadata.version(), metadata.vector(), false, metadata.cas(), 0, Attributes.INHERITED));
+        return true;
     }
 
     @Override

@@ -85,11 +85,6 @@ public record IndexEntry(
         return inheritsAttributes ? contentLocation : metadataLocation;
     }
 
-    /** Returns the entry as if its content record were its only one. */
-    public IndexEntry omitMetadataRecord() {
-        return new IndexEntry(position, fingerprint, contentLocation, contentLocation, false);
-    }
-
     public boolean hasSeparateContent() {
         return hasSeparateContent(metadataLocation, contentLocation);
     }

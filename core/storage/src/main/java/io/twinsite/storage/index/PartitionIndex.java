@@ -1,6 +1,6 @@
 package io.twinsite.storage.index;
 
-import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.MetadataView;
 import io.twinsite.model.RecordView;
 import io.twinsite.storage.DamagedPartitionException;
 import io.twinsite.storage.DocumentTable;
@@ -124,17 +124,33 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
         return false;
     }
 
-    /** See {@link DocumentTable#findCachedMetadata}. Also does the work of {@link #readSummary}. */
-    public synchronized @Nullable DocumentMetadata findCachedMetadata(
-            long position, long fingerprint, EntrySummary summary) {
-        return tryReadSummary(position, fingerprint, summary) && summary.contentBytes <= MAX_UNREAD_RECORD_BYTES
-                ? decodeVersionState()
-                : null;
+    /** See {@link DocumentTable#tryReadCachedMetadata}. Also does the work of {@link #readSummary}. */
+    public synchronized boolean tryReadCachedMetadata(
+            long position, long fingerprint, EntrySummary summary, MetadataView target) {
+        // A record that may be damaged must be read, to start its repair.
+        return tryReadSummary(position, fingerprint, summary)
+                && summary.contentBytes <= MAX_UNREAD_RECORD_BYTES
+                && !mayBeDamaged()
+                && current.versionState.tryReadMetadata(target);
     }
 
-    /** Like {@link #findCachedMetadata}, for a document of any size, even if its records may be damaged. */
-    public synchronized @Nullable DocumentMetadata findVersionState(long position, long fingerprint) {
-        return tryReadEntry(position, fingerprint) ? current.versionState.toMetadata() : null;
+    /** Like {@link #tryReadCachedMetadata}, for a document of any size, even if its records may be damaged. */
+    public synchronized boolean tryReadVersionState(long position, long fingerprint, MetadataView target) {
+        return tryReadEntry(position, fingerprint) && current.versionState.tryReadMetadata(target);
+    }
+
+    /**
+     * Like {@link #findEntry}, but omits a metadata record that supplies only the local attributes or what
+     * {@link #tryReadVersionState} does. A write therefore makes the result need no record that is older.
+     */
+    public synchronized @Nullable IndexEntry findContentEntry(long position, long fingerprint) {
+        if (!tryReadEntry(position, fingerprint)) {
+            return null;
+        }
+        boolean needsMetadataRecord = current.contentLocation == Location.NONE
+                || !(current.inheritsAttributes || current.versionState.hasVersion());
+        long metadataLocation = needsMetadataRecord ? current.metadataLocation : current.contentLocation;
+        return new IndexEntry(position, fingerprint, metadataLocation, current.contentLocation, false);
     }
 
     public synchronized void readSummary(long position, long fingerprint, EntrySummary summary) {
@@ -361,12 +377,10 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
         return exists;
     }
 
-    // A record that may be damaged must be read, to start its repair.
-    private @Nullable DocumentMetadata decodeVersionState() {
-        boolean mayBeDamaged = segments.getSegment(current.metadataLocation).isDamaged()
+    private boolean mayBeDamaged() {
+        return segments.getSegment(current.metadataLocation).isDamaged()
                 || (current.inheritsAttributes
                         && segments.getSegment(current.contentLocation).isDamaged());
-        return mayBeDamaged ? null : current.versionState.toMetadata();
     }
 
     private boolean tryReadMovedEntry(RecordMoves moves, int index) {

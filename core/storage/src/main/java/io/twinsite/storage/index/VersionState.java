@@ -4,13 +4,10 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.twinsite.model.Attributes;
-import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.MetadataView;
 import io.twinsite.model.RecordView;
 import io.twinsite.model.Site;
-import io.twinsite.model.Version;
-import io.twinsite.model.VersionVector;
 import java.lang.foreign.MemorySegment;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What an index entry caches of a live document's metadata: its version, vector and CAS, and the {@link AttributeNames}
@@ -72,23 +69,24 @@ final class VersionState {
         westWord = (westWord & ~SPARE_BYTE_MASK) | (long) nameId << Byte.SIZE;
     }
 
-    /** See {@link io.twinsite.storage.DocumentTable#findCachedMetadata}. */
-    @Nullable
-    DocumentMetadata toMetadata() {
-        if ((eastWord & SIGN_MASK) == 0) {
-            return null;
+    boolean hasVersion() {
+        return (eastWord & SIGN_MASK) != 0;
+    }
+
+    /** See {@link io.twinsite.storage.DocumentTable#tryReadCachedMetadata}. */
+    boolean tryReadMetadata(MetadataView target) {
+        if (!hasVersion()) {
+            return false;
         }
-        var vector = new VersionVector(eastWord & ~SPARE_MASK, westWord & ~SPARE_MASK);
         Site site = (westWord & SIGN_MASK) == 0 ? Site.EAST : Site.WEST;
-        long timestamp = vector.getEntry(site);
-        long casTicks = (timestamp >> COUNTER_BITS) + Integer.toUnsignedLong(casTickCount);
-        return new DocumentMetadata(
-                new Version(timestamp, site),
-                vector,
-                /* deleted= */ false,
-                casTicks << COUNTER_BITS | (eastWord >>> Byte.SIZE & BYTE_MASK),
-                /* changeSequence= */ 0,
+        target.setVector(eastWord & ~SPARE_MASK, westWord & ~SPARE_MASK);
+        target.setVersion(target.getVectorEntry(site), site);
+        long casTicks = (target.timestamp() >> COUNTER_BITS) + Integer.toUnsignedLong(casTickCount);
+        long cas = casTicks << COUNTER_BITS | (eastWord >>> Byte.SIZE & BYTE_MASK);
+        target.setState(/* newIsDeleted= */ false, cas, /* newChangeSequence= */ 0);
+        target.setLocalAttributes(
                 getNameId() == AttributeNames.NO_ATTRIBUTES ? Attributes.EMPTY : Attributes.INHERITED);
+        return true;
     }
 
     void readFrom(MemorySegment memory, long offset) {

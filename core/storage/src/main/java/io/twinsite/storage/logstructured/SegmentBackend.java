@@ -5,6 +5,7 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.MetadataView;
 import io.twinsite.model.RecordView;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.ExpiredKeys;
@@ -39,6 +40,7 @@ final class SegmentBackend implements DocumentBackend {
     private final IndexFlusher indexFlusher;
     private final DocumentLoader loader;
     private final RecordCodec codec = new RecordCodec();
+    private final MetadataView versionState = new MetadataView();
 
     SegmentBackend(
             int shardIndex,
@@ -131,15 +133,16 @@ final class SegmentBackend implements DocumentBackend {
 
         @Override
         public @Nullable Document getDocumentWithoutAttributes(Key key) {
-            IndexEntry entry = findEntry(key);
+            IndexEntry entry = findContentEntry(key);
             if (entry == null) {
                 return null;
             }
-            DocumentMetadata metadata = findSubstituteMetadata(entry);
-            loader.requireEntry(selectRecordsOfRead(entry, metadata), /* includesContent= */ true);
+            loader.requireEntry(entry, /* includesContent= */ true);
+            boolean isCached = !entry.lacksContent()
+                    && getIndex().tryReadVersionState(entry.position(), entry.fingerprint(), versionState);
             return new Document(
                     key,
-                    metadata == null ? reader.readMetadataOfVersion(key, entry) : metadata,
+                    isCached ? versionState.toMetadata() : reader.readMetadataOfVersion(key, entry),
                     reader.readContent(key, entry, /* includesBody= */ true));
         }
 
@@ -149,9 +152,10 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         @Override
-        public @Nullable DocumentMetadata findCachedMetadata(Key key) {
+        public boolean tryReadCachedMetadata(Key key, MetadataView target) {
             summaryKey = key;
-            return getIndex().findCachedMetadata(ScanOrder.getPosition(key), computeFingerprint(key), summary);
+            return getIndex()
+                    .tryReadCachedMetadata(ScanOrder.getPosition(key), computeFingerprint(key), summary, target);
         }
 
         @Override
@@ -228,12 +232,8 @@ final class SegmentBackend implements DocumentBackend {
 
         @Override
         public boolean prefetchContent(Key key, Runnable onLoaded) {
-            IndexEntry entry = findEntry(key);
-            return entry != null
-                    && loader.prefetchEntry(
-                            selectRecordsOfRead(entry, findSubstituteMetadata(entry)),
-                            /* includesContent= */ true,
-                            onLoaded);
+            IndexEntry entry = findContentEntry(key);
+            return entry != null && loader.prefetchEntry(entry, /* includesContent= */ true, onLoaded);
         }
 
         @Override
@@ -309,16 +309,8 @@ final class SegmentBackend implements DocumentBackend {
                     partition, computeFingerprint(key), location, content != null, codec.viewEncodedHead());
         }
 
-        /** Returns the version state if it spares the read of a second record, and otherwise null. */
-        private @Nullable DocumentMetadata findSubstituteMetadata(IndexEntry entry) {
-            return entry.hasSeparateContent()
-                    ? getIndex().findVersionState(entry.position(), entry.fingerprint())
-                    : null;
-        }
-
-        // Invariant: a write after the prefetch makes a read need only that write's record, and none that is older.
-        private static IndexEntry selectRecordsOfRead(IndexEntry entry, @Nullable DocumentMetadata substitute) {
-            return substitute != null || entry.inheritsAttributes() ? entry.omitMetadataRecord() : entry;
+        private @Nullable IndexEntry findContentEntry(Key key) {
+            return getIndex().findContentEntry(ScanOrder.getPosition(key), computeFingerprint(key));
         }
 
         private EntrySummary getSummary(Key key) {

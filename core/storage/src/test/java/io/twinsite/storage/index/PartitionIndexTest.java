@@ -8,6 +8,7 @@ import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ContentView;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.MetadataView;
 import io.twinsite.model.RecordView;
 import io.twinsite.model.RecordWriter;
 import io.twinsite.model.Site;
@@ -47,12 +48,15 @@ class PartitionIndexTest {
     // A get has prefetched only the content's record, so it must not need the other one later.
     @Test
     void keepsVersionStateForGetAfterImportsSegmentIsFoundDamaged() {
-        var _ = putRecord(/* hasContent= */ true);
+        Segment contentSegment = putRecord(/* hasContent= */ true);
         putRecord(/* hasContent= */ false).markDamaged();
+        var metadata = new MetadataView();
 
-        assertThat(index.findVersionState(ScanOrder.getPosition(KEY), FINGERPRINT))
-                .extracting(DocumentMetadata::version)
-                .isEqualTo(VERSION);
+        assertThat(index.tryReadVersionState(ScanOrder.getPosition(KEY), FINGERPRINT, metadata))
+                .isTrue();
+        assertThat(metadata.version()).isEqualTo(VERSION);
+        IndexEntry entry = index.findContentEntry(ScanOrder.getPosition(KEY), FINGERPRINT);
+        assertThat(segments.getSegment(entry.metadataLocation())).isSameAs(contentSegment);
     }
 
     private Segment putRecord(boolean hasContent) {

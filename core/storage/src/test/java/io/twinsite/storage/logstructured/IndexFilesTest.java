@@ -1,6 +1,7 @@
 package io.twinsite.storage.logstructured;
 
 import static io.twinsite.storage.PartitionModel.createDocument;
+import static io.twinsite.storage.PartitionModel.findCachedMetadata;
 import static io.twinsite.storage.logstructured.SimulatedEngine.OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -165,7 +166,7 @@ class IndexFilesTest {
 
     private void assertDocumentsAndVersionState() {
         documents.forEach((key, document) -> assertThat(
-                        engine.getDocuments(key).findCachedMetadata(key).version())
+                        findCachedMetadata(engine.getDocuments(key), key).version())
                 .isEqualTo(document.metadata().version()));
         assertDocuments();
     }

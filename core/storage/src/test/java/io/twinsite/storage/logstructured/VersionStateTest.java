@@ -2,6 +2,7 @@ package io.twinsite.storage.logstructured;
 
 import static io.twinsite.storage.PartitionModel.assertCacheIsExact;
 import static io.twinsite.storage.PartitionModel.createDocument;
+import static io.twinsite.storage.PartitionModel.findCachedMetadata;
 import static io.twinsite.storage.PartitionModel.inheritAttributes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,7 +57,7 @@ class VersionStateTest {
             engine.putDocument(document);
 
             assertCacheIsExact(engine.getDocuments(key), key, document);
-            cachedCount += engine.getDocuments(key).findCachedMetadata(key) == null ? 0 : 1;
+            cachedCount += findCachedMetadata(engine.getDocuments(key), key) == null ? 0 : 1;
         }
         assertThat(cachedCount).isBetween(500, 4500);
     }
@@ -76,7 +77,7 @@ class VersionStateTest {
             Key key = putAttributes(index, Attributes.EMPTY.withAttribute("_" + index, "1"));
 
             assertThat(table.isOnlyLocalAttribute(key, "_0")).isFalse();
-            assertThat(table.findCachedMetadata(key).inheritsAttributes()).isTrue();
+            assertThat(findCachedMetadata(table, key).inheritsAttributes()).isTrue();
         }
     }
 
@@ -86,7 +87,7 @@ class VersionStateTest {
 
         engine.putDocument(createDocument(key, NOW, 5000));
 
-        assertThat(engine.getDocuments(key).findCachedMetadata(key)).isNull();
+        assertThat(findCachedMetadata(engine.getDocuments(key), key)).isNull();
     }
 
     @Test
@@ -134,7 +135,7 @@ class VersionStateTest {
 
         for (Document document : expected) {
             DocumentTable table = engine.getDocuments(document.key());
-            assertThat(table.findCachedMetadata(document.key())).isNotNull();
+            assertThat(findCachedMetadata(table, document.key())).isNotNull();
             assertThat(table.isOnlyLocalAttribute(document.key(), "_import")).isTrue();
             assertCacheIsExact(table, document.key(), document);
             assertThat(table.getDocument(document.key())).isEqualTo(document);
