@@ -155,12 +155,12 @@ describe("Node.js SDK", () => {
     assert.equal((await collection.get(key)).content, 0);
   });
 
-  test("describes the bucket, and rejects every other management call", async () => {
+  test("describes the bucket, and rejects the calls of every manager but that of collections", async () => {
     const bucket = cluster.bucket("shipments");
     const settings = await cluster.buckets().getBucket("shipments");
     const managers = [
       ...[cluster.buckets(), cluster.users(), cluster.queryIndexes(), cluster.searchIndexes()],
-      ...[cluster.analyticsIndexes(), cluster.eventingFunctions(), bucket.collections(), bucket.viewIndexes()],
+      ...[cluster.analyticsIndexes(), cluster.eventingFunctions(), bucket.viewIndexes()],
     ];
     /** @type {(manager: any, name: string, argument: unknown) => Promise<string>} */
     const callMethod = async (manager, name, argument) => {
@@ -196,7 +196,7 @@ describe("Node.js SDK", () => {
       couchbase.UnsupportedOperationError,
     );
     await assert.rejects(collection.mutateIn(key, [MutateInSpec.upsert("_vv", {}, ATTRIBUTE)]), /virtual/);
-    await assert.rejects(namedCollection.upsert(key, {}), couchbase.UnsupportedOperationError);
+    await assert.rejects(namedCollection.upsert(key, {}, { timeout: 1000 }), /timeout|collection/i);
 
     assert.equal((await collection.get(key)).cas.toString(), cas.toString());
   });

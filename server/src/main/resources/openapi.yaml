@@ -14,6 +14,7 @@ paths:
   /v1/documents/{key}:
     parameters:
       - $ref: "#/components/parameters/Key"
+      - $ref: "#/components/parameters/Collection"
     get:
       operationId: getDocument
       summary: Read a document linearizably
@@ -66,6 +67,7 @@ paths:
       x-permission: read
       parameters:
         - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Collection"
       responses:
         "200":
           description: The metadata.
@@ -79,6 +81,7 @@ paths:
       x-permission: read
       parameters:
         - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Collection"
         - name: timestamp
           in: query
           required: true
@@ -101,6 +104,7 @@ paths:
       x-permission: read
       parameters:
         - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Collection"
         - { name: omit_conflicts, in: query, description: Reads no conflict records., schema: { type: boolean, default: false } }
       responses:
         "200":
@@ -115,6 +119,7 @@ paths:
       x-permission: administer
       parameters:
         - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Collection"
       responses:
         "200":
           description: The delete. A document that is not lost gets 400.
@@ -124,6 +129,7 @@ paths:
   /v1/documents/{key}/lock:
     parameters:
       - $ref: "#/components/parameters/Key"
+      - $ref: "#/components/parameters/Collection"
     post:
       operationId: lockDocument
       summary: Lock a document at this site
@@ -151,6 +157,7 @@ paths:
   /v1/documents/{key}/attributes/{name}:
     parameters:
       - $ref: "#/components/parameters/Key"
+      - $ref: "#/components/parameters/Collection"
       - name: name
         in: path
         required: true
@@ -182,6 +189,7 @@ paths:
   /v1/documents/{key}/content:
     parameters:
       - $ref: "#/components/parameters/Key"
+      - $ref: "#/components/parameters/Collection"
       - $ref: "#/components/parameters/IfMatch"
       - { name: If-None-Match, in: header, description: Requires an absent document., schema: { enum: ["*"] } }
       - name: Leader-Only
@@ -198,6 +206,29 @@ paths:
         "200": { $ref: "#/components/responses/Written" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/collections:
+    get:
+      operationId: listCollections
+      summary: List the scopes and collections
+      x-permission: read
+      responses:
+        "200":
+          description: This site's scopes and collections.
+          content: { application/json: { schema: { $ref: "#/components/schemas/CollectionList" } } }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: createCollections
+      summary: Create those of the given scopes and collections that do not exist
+      x-permission: administer
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/CollectionList" } } }
+      responses:
+        "200":
+          description: This site's scopes and collections.
+          content: { application/json: { schema: { $ref: "#/components/schemas/CollectionList" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/partitions/{partition}/scan:
     get:
       operationId: scanPartition
@@ -209,6 +240,7 @@ paths:
           in: query
           description: The previous page's cursor. That of a last page selects the documents changed since its scan started.
           schema: { type: string }
+        - $ref: "#/components/parameters/Collection"
         - { name: key_prefix, in: query, schema: { type: string } }
         - { name: limit, in: query, description: About how many documents to scan., schema: { type: integer, maximum: 100000 } }
       responses:
@@ -224,6 +256,7 @@ paths:
       x-permission: read
       parameters:
         - $ref: "#/components/parameters/ConflictKey"
+        - $ref: "#/components/parameters/Collection"
         - $ref: "#/components/parameters/KeyPrefix"
         - $ref: "#/components/parameters/Origin"
         - $ref: "#/components/parameters/Since"
@@ -244,6 +277,7 @@ paths:
       x-permission: read
       parameters:
         - $ref: "#/components/parameters/ConflictKey"
+        - $ref: "#/components/parameters/Collection"
         - $ref: "#/components/parameters/KeyPrefix"
         - $ref: "#/components/parameters/Origin"
         - $ref: "#/components/parameters/Since"
@@ -262,6 +296,7 @@ paths:
       x-permission: administer
       parameters:
         - $ref: "#/components/parameters/ConflictKey"
+        - $ref: "#/components/parameters/Collection"
         - $ref: "#/components/parameters/KeyPrefix"
         - $ref: "#/components/parameters/Origin"
         - $ref: "#/components/parameters/Since"
@@ -659,13 +694,71 @@ paths:
         "200": { description: The node is ready. }
         "400": { $ref: "#/components/responses/Problem" }
         "503": { $ref: "#/components/responses/Problem" }
-  /pools/default/buckets/shipments:
+  /pools/default/buckets/{bucket}:
+    parameters:
+      - $ref: "#/components/parameters/Bucket"
     get:
-      operationId: getBucket
-      summary: Answer the Couchbase Java SDK's waitUntilReady
+      operationId: getSdkBucket
+      summary: Answer the Couchbase SDKs' getBucket and waitUntilReady
       x-permission: read
       responses:
-        "200": { description: A constant document. }
+        "200": { description: The bucket's settings. }
+        default: { $ref: "#/components/responses/Problem" }
+  /pools/default/buckets/{bucket}/scopes:
+    parameters:
+      - $ref: "#/components/parameters/Bucket"
+    get:
+      operationId: listSdkScopes
+      summary: Answer the SDKs' getAllScopes
+      x-permission: read
+      responses:
+        "200": { description: The manifest. }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: createSdkScope
+      summary: Answer the SDKs' createScope
+      x-permission: administer
+      responses:
+        "200": { description: The manifest's revision. }
+        default: { $ref: "#/components/responses/Problem" }
+  /pools/default/buckets/{bucket}/scopes/{scope}:
+    parameters:
+      - $ref: "#/components/parameters/Bucket"
+      - $ref: "#/components/parameters/Scope"
+    delete:
+      operationId: dropSdkScope
+      summary: Refuse the SDKs' dropScope
+      x-permission: administer
+      responses:
+        default: { $ref: "#/components/responses/Problem" }
+  /pools/default/buckets/{bucket}/scopes/{scope}/collections:
+    parameters:
+      - $ref: "#/components/parameters/Bucket"
+      - $ref: "#/components/parameters/Scope"
+    post:
+      operationId: createSdkCollection
+      summary: Answer the SDKs' createCollection
+      x-permission: administer
+      responses:
+        "200": { description: The manifest's revision. }
+        default: { $ref: "#/components/responses/Problem" }
+  /pools/default/buckets/{bucket}/scopes/{scope}/collections/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Bucket"
+      - $ref: "#/components/parameters/Scope"
+      - { name: name, in: path, required: true, schema: { type: string } }
+    delete:
+      operationId: dropSdkCollection
+      summary: Refuse the SDKs' dropCollection
+      x-permission: administer
+      responses:
+        default: { $ref: "#/components/responses/Problem" }
+    patch:
+      operationId: updateSdkCollection
+      summary: Refuse the SDKs' updateCollection
+      x-permission: administer
+      responses:
+        default: { $ref: "#/components/responses/Problem" }
   /openapi.json:
     get:
       operationId: getOpenApiDocument
@@ -697,6 +790,13 @@ components:
 
   parameters:
     Key: { name: key, in: path, required: true, description: "1 to 250 bytes, percent-encoded.", schema: { type: string } }
+    Collection:
+      name: collection
+      in: query
+      description: "`SCOPE.NAME`, or `NAME` in the default scope. Without it, a key or prefix refers to the default collection."
+      schema: { type: string }
+    Bucket: { name: bucket, in: path, required: true, schema: { type: string } }
+    Scope: { name: scope, in: path, required: true, schema: { type: string } }
     IfMatch: { name: If-Match, in: header, description: "An ETag, or * for any live document.", schema: { type: string } }
     LockToken:
       name: Lock-Token
@@ -733,6 +833,17 @@ components:
   schemas:
     Decimal: { type: string, pattern: "^[0-9]{1,20}$", description: An unsigned 64-bit integer. }
     Duration: { type: string, examples: [500ms, 30s, 2m] }
+    CollectionName: { type: string, description: "`SCOPE.NAME`; absent for the default collection." }
+    CollectionList:
+      type: object
+      properties:
+        scopes:
+          type: array
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              collections: { type: array, items: { type: string } }
     Alert:
       type: object
       properties:
@@ -769,6 +880,7 @@ components:
       properties:
         partition: { type: integer }
         cursor: { type: string }
+        collection: { $ref: "#/components/schemas/CollectionName" }
         key: { type: [string, "null"] }
         key_base64: { type: string, description: The exact key; present only if it is not UTF-8. }
         kind:
@@ -776,6 +888,7 @@ components:
           description: >-
             A lost line names a document whose metadata is lost. It has no version or cas, and its key can be null.
             A start line has a null key and the cursor of a partition that starts at now.
+        expired: { const: true, description: "The delete is an expiry, and has the version of the put." }
         coalesced:
           type: boolean
           description: The line is the document's state after changes that are no longer retained, which may be writes, imports or both.
@@ -839,6 +952,7 @@ components:
       type: object
       properties:
         id: { type: string }
+        collection: { $ref: "#/components/schemas/CollectionName" }
         key: { type: string }
         lost_at: { type: string }
         detected_at: { type: string }
@@ -858,6 +972,7 @@ components:
         body_discarded: { type: boolean }
         body_pending: { type: boolean }
         flags: { type: integer, format: int64 }
+        expires_at: { type: string, description: An RFC 3339 time; absent if the content does not expire. }
         attributes: { type: object }
         request:
           type: object
@@ -876,6 +991,7 @@ components:
         deleted: { type: [boolean, "null"] }
         body_base64: { type: [string, "null"] }
         flags: { type: [integer, "null"], format: int64 }
+        expires_at: { type: string, description: An RFC 3339 time; absent if the content does not expire. }
         attributes: { type: [object, "null"] }
     ConflictFeedLine:
       type: object
@@ -902,6 +1018,7 @@ components:
     Explanation:
       type: object
       properties:
+        collection: { $ref: "#/components/schemas/CollectionName" }
         key: { type: string }
         partition: { type: integer }
         summary: { type: string }
@@ -975,6 +1092,7 @@ components:
       type: object
       properties:
         partition: { type: integer }
+        collection: { $ref: "#/components/schemas/CollectionName" }
         key: { type: [string, "null"], description: Null if the key is damaged too and no request has named it. }
         key_base64: { type: [string, "null"] }
         silent_nodes: { type: array, items: { type: string }, description: Nodes that do not answer and may hold a copy. }
@@ -982,6 +1100,7 @@ components:
       type: object
       properties:
         local_site: { type: string, description: The site of the node that answered. }
+        bucket: { type: string }
         sites: { type: array, items: { $ref: "#/components/schemas/SiteEntry" } }
     SiteEntry:
       type: object
@@ -1027,6 +1146,7 @@ components:
             - unauthenticated
             - forbidden
             - not_found
+            - unknown_collection
             - method_not_allowed
             - request_timeout
             - lost_to_lock_holder
@@ -1179,6 +1299,7 @@ components:
     Difference:
       type: object
       properties:
+        collection: { $ref: "#/components/schemas/CollectionName" }
         key: { type: string }
         partition: { type: integer }
         replicas: { type: array, items: { $ref: "#/components/schemas/ReplicaView" } }

@@ -15,6 +15,7 @@ interface RecordedWrite {
 }
 
 interface Conflict {
+  collection?: string;
   id: string;
   lost_at: string;
   detected_at: string;
@@ -41,6 +42,7 @@ interface SiteView {
 }
 
 interface Explanation {
+  collection?: string;
   partition: number;
   summary: string;
   sites: SiteView[];

@@ -2,6 +2,12 @@
 
 type RouteParameters = Record<string, string | undefined>;
 
+interface DocumentId {
+  /** Absent or empty for the default collection. */
+  collection?: string;
+  key: Uint8Array;
+}
+
 /** The replicated content of one version of a document. */
 interface Content {
   deleted: boolean;

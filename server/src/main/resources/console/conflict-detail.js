@@ -2,7 +2,7 @@ import { createComparison, createPreview, createVersionLabel } from "./content.j
 import { DELETED_CONTENT } from "./current-document.js";
 import { createDefinitions, createElement, createLink } from "./dom.js";
 import { formatTime, formatWrite } from "./format.js";
-import { createKeyLabel, formatDocumentRoute, formatKey, getConflictKey } from "./keys.js";
+import { createKeyLabel, formatDocumentRoute, formatKey, getDocumentId } from "./keys.js";
 import { RestorePanel } from "./restore.js";
 import { decodeBase64 } from "./text.js";
 
@@ -66,12 +66,13 @@ function createContentView({ loser, winner }, loserContent, winnerContent) {
 
 /** @param {Conflict} conflict */
 export function createConflictDetail(conflict) {
-  const key = getConflictKey(conflict);
+  const documentId = getDocumentId(conflict);
   const loserContent = decodeContent(conflict.loser);
   const winnerContent = decodeContent(conflict.winner);
   return [
     createDefinitions("properties", {
-      Key: createLink(formatDocumentRoute(key), createKeyLabel(formatKey(key))),
+      Key: createLink(formatDocumentRoute(documentId), createKeyLabel(formatKey(documentId.key))),
+      ...(conflict.collection && { Collection: conflict.collection }),
       ID: createElement("code", "conflict-id", conflict.id),
       Reason: REASON_DESCRIPTIONS[conflict.reason] ?? conflict.reason,
       Detected: `${formatTime(conflict.detected_at)} UTC at ${conflict.lost_at}`,

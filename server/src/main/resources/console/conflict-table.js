@@ -1,6 +1,6 @@
 import { createElement, createLink, createRow } from "./dom.js";
 import { formatTime, formatTimestamp } from "./format.js";
-import { createKeyLabel, formatKey, getConflictKey } from "./keys.js";
+import { createCollectionLabel, createKeyLabel, formatKey, getDocumentId } from "./keys.js";
 import { formatRoute } from "./routes.js";
 
 /** @param {HTMLElement} tableBody */
@@ -15,11 +15,15 @@ export function createConflictTable(tableBody) {
  * @param {RouteParameters} filter
  */
 export function createConflictRows(conflicts, filter) {
-  const keys = conflicts.map((conflict) => formatKey(getConflictKey(conflict)));
+  const keys = conflicts.map((conflict) => formatKey(getDocumentId(conflict).key));
   return conflicts.map((conflict, index) => {
     const origin = conflict.loser.version.site;
+    const link = createLink(
+      formatRoute("conflicts", { ...filter, id: conflict.id }),
+      createKeyLabel(keys[index], keys),
+    );
     const row = createRow("td", [
-      createLink(formatRoute("conflicts", { ...filter, id: conflict.id }), createKeyLabel(keys[index], keys)),
+      createElement("span", "", link, ...createCollectionLabel(conflict)),
       createElement("span", origin, origin),
       createElement("span", conflict.lost_at, conflict.lost_at),
       conflict.reason.replaceAll("_", " "),

@@ -6,12 +6,13 @@ import { fetchCurrentDocument } from "./current-document.js";
 import { createButton, createElement, createMessages, createRow, getElement } from "./dom.js";
 import { formatDuration, formatTime, formatWrite } from "./format.js";
 import {
+  createCollectionLabel,
   createKeyLabel,
-  formatDocumentPath,
   formatDocumentRoute,
+  formatDocumentUrl,
   formatKey,
+  parseDocumentRoute,
   parseKey,
-  parseKeyParameter,
 } from "./keys.js";
 import { Loader } from "./loader.js";
 import { openRoute } from "./routes.js";
@@ -20,6 +21,7 @@ import { escapeInvisibleCharacters } from "./text.js";
 const SITE_NAMES = ["east", "west"];
 
 const keyInput = /** @type {HTMLInputElement} */ (getElement("document-key"));
+const collectionInput = /** @type {HTMLInputElement} */ (getElement("document-collection"));
 const loader = new Loader(getElement("explanation"));
 
 /** @param {SiteView} view */
@@ -87,14 +89,14 @@ function createSiteTable(reachableViews) {
 
 /**
  * The body is read on request, because it may have 20 MiB.
- * @param {Uint8Array} key
+ * @param {DocumentId} documentId
  */
-function createContentPanel(key) {
+function createContentPanel(documentId) {
   const panel = createElement("div", "stack document-content");
   const contentLoader = new Loader(panel);
   /** @param {AbortSignal} signal */
   const fetchContent = async (signal) => {
-    const { metadata, content } = await fetchCurrentDocument(key, signal);
+    const { metadata, content } = await fetchCurrentDocument(documentId, signal);
     const description = `This node's site holds ${metadata === null ? "no document" : `the ${formatWrite(metadata)}`}.`;
     return [
       createElement("div", "actions", description, ...createDownloadButtons("document", content)),
@@ -106,48 +108,49 @@ function createContentPanel(key) {
 }
 
 /**
- * @param {Uint8Array} key
+ * @param {DocumentId} documentId
  * @param {Explanation} explanation
  */
-function createConflictList(key, { conflicts, notes }) {
+function createConflictList({ collection, key }, { conflicts, notes }) {
   if (conflicts.length === 0) {
     const text = notes.length === 0 ? "Neither site has a record." : "It is unknown whether the key has records.";
     return createElement("p", "muted", text);
   }
-  const rows = createConflictRows(conflicts, { key: formatKey(key) });
+  const rows = createConflictRows(conflicts, { collection, key: formatKey(key) });
   return createElement("div", "scroll-area", createConflictTable(createElement("tbody", "", ...rows)));
 }
 
 /**
- * @param {Uint8Array} key
+ * @param {DocumentId} documentId
  * @param {AbortSignal} signal
  */
-async function fetchExplanation(key, signal) {
+async function fetchExplanation(documentId, signal) {
   /** @type {Explanation} */
-  const explanation = await fetchLosslessJson(`${formatDocumentPath(key)}/explain`, { signal });
+  const explanation = await fetchLosslessJson(formatDocumentUrl(documentId, "/explain"), { signal });
   return [
     createElement(
       "header",
       "",
-      createElement("h3", "", createKeyLabel(formatKey(key))),
+      createElement("h3", "", createKeyLabel(formatKey(documentId.key)), ...createCollectionLabel(explanation)),
       createElement("span", "muted", `Partition ${explanation.partition}, as of ${formatTime(Date.now())} UTC`),
-      createButton("Refresh", () => openRoute(formatDocumentRoute(key))),
+      createButton("Refresh", () => openRoute(formatDocumentRoute(documentId))),
     ),
     createElement("p", "comparison-summary", explanation.summary),
     createElement("ul", "messages", ...createMessages(explanation.notes)),
     createSiteTable(explanation.sites),
-    createContentPanel(key),
+    createContentPanel(documentId),
     createElement("h3", "", "Conflicts"),
-    createConflictList(key, explanation),
+    createConflictList(documentId, explanation),
   ];
 }
 
 /** @param {RouteParameters} parameters */
 export function showDocument(parameters) {
+  collectionInput.value = parameters.collection ?? "";
   keyInput.value = formatKey(new TextEncoder().encode(parameters.key));
   if (parameters.key || parameters.key_base64) {
     loader.loadContent("Querying both sites…", async (signal) =>
-      fetchExplanation(parseKeyParameter(parameters), signal),
+      fetchExplanation(parseDocumentRoute(parameters), signal),
     );
   } else {
     const hint = "Enter a key to see its version, lock, queue and conflicts at both sites.";
@@ -158,5 +161,5 @@ export function showDocument(parameters) {
 
 getElement("document-lookup").onsubmit = (event) => {
   event.preventDefault();
-  openRoute(formatDocumentRoute(parseKey(keyInput.value)));
+  openRoute(formatDocumentRoute({ collection: collectionInput.value, key: parseKey(keyInput.value) }));
 };

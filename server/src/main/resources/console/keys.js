@@ -1,6 +1,6 @@
 // A key is up to 250 arbitrary bytes. The API's `key` fields replace bytes that are not UTF-8, so they are not used.
 import { createElement } from "./dom.js";
-import { formatRoute } from "./routes.js";
+import { formatQuery, formatRoute } from "./routes.js";
 import { decodeBase64, decodeUtf8, escapeInvisibleCharacters, formatHex, splitAtDifference } from "./text.js";
 
 const MIN_SHARED_LENGTH_TO_MARK = 32;
@@ -8,9 +8,10 @@ const MIN_SHARED_LENGTH_TO_MARK = 32;
 /**
  * A conflict's ID starts with its key in Base64.
  * @param {Conflict} conflict
+ * @returns {DocumentId}
  */
-export function getConflictKey(conflict) {
-  return decodeBase64(conflict.id.split(".")[0]);
+export function getDocumentId(conflict) {
+  return { collection: conflict.collection, key: decodeBase64(conflict.id.split(".")[0]) };
 }
 
 /**
@@ -55,14 +56,25 @@ export function createKeyLabel(text, otherTexts = []) {
     : createElement("code", "key", text);
 }
 
-/** @param {Uint8Array} key */
-export function formatDocumentPath(key) {
+/**
+ * Returns what follows a key's label: its collection, unless that is the default.
+ * @param {{collection?: string}} owner
+ */
+export function createCollectionLabel({ collection }) {
+  return collection ? [createElement("span", "muted collection", ` in ${collection}`)] : [];
+}
+
+/**
+ * @param {DocumentId} documentId
+ * @param {string} suffix follows the key in the path
+ */
+export function formatDocumentUrl({ collection, key }, suffix = "") {
   const text = decodeUtf8(key);
   // Browsers resolve dot segments even when they are percent-encoded.
   if (text === "." || text === "..") {
     throw new Error(`a browser cannot request this key; use the command line: key=${text}`);
   }
-  return `/v1/documents/${encodeKey(key)}`;
+  return `/v1/documents/${encodeKey(key)}${suffix}${collection ? `?${formatQuery({ collection })}` : ""}`;
 }
 
 /**
@@ -74,13 +86,17 @@ export function encodeKey(key) {
   return text === null ? formatHex(key, "%") : encodeURIComponent(text);
 }
 
-/** @param {Uint8Array} key */
-export function formatDocumentRoute(key) {
+/** @param {DocumentId} documentId */
+export function formatDocumentRoute({ collection, key }) {
   const text = decodeUtf8(key);
-  return formatRoute("document", text === null ? { key_base64: btoa(String.fromCharCode(...key)) } : { key: text });
+  const keyParameter = text === null ? { key_base64: btoa(String.fromCharCode(...key)) } : { key: text };
+  return formatRoute("document", { collection, ...keyParameter });
 }
 
-/** @param {RouteParameters} parameters */
-export function parseKeyParameter({ key = "", key_base64 }) {
-  return key_base64 ? decodeBase64(key_base64) : new TextEncoder().encode(key);
+/**
+ * @param {RouteParameters} parameters
+ * @returns {DocumentId}
+ */
+export function parseDocumentRoute({ collection, key = "", key_base64 }) {
+  return { collection, key: key_base64 ? decodeBase64(key_base64) : new TextEncoder().encode(key) };
 }

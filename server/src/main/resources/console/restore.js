@@ -3,7 +3,7 @@ import { createComparison, createDownloadButtons, createVersionLabel } from "./c
 import { fetchCurrentDocument } from "./current-document.js";
 import { createButton, createElement } from "./dom.js";
 import { formatWrite } from "./format.js";
-import { getConflictKey } from "./keys.js";
+import { getDocumentId } from "./keys.js";
 import { createFailure, Loader } from "./loader.js";
 
 /**
@@ -43,7 +43,7 @@ export class RestorePanel {
   #createPreviewButton() {
     return createButton("Preview restore", () =>
       this.#loader.loadContent("Reading the current document…", async (signal) =>
-        this.#createPreview(await fetchCurrentDocument(getConflictKey(this.#conflict), signal)),
+        this.#createPreview(await fetchCurrentDocument(getDocumentId(this.#conflict), signal)),
       ),
     );
   }

@@ -37,7 +37,11 @@ public final class FakeNode implements AutoCloseable {
                 URI.create("http://localhost:" + server.getAddress().getPort()),
                 null);
         return new ClusterFile(
-                "user", "password", ClusterFile.BUCKET, null, List.of(ClusterFile.SiteEntry.of("east", List.of(node))));
+                "user",
+                "password",
+                ClusterFile.DEFAULT_BUCKET,
+                null,
+                List.of(ClusterFile.SiteEntry.of("east", List.of(node))));
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.raft.Membership;
 import io.twinsite.server.api.HttpApi;
+import io.twinsite.server.collection.CollectionCatalog;
 import io.twinsite.server.gateway.Gateways;
 import io.twinsite.server.gateway.SalvageForwarder;
 import io.twinsite.server.health.HealthService;
@@ -124,18 +125,20 @@ final class NodeServer {
         List<EventLoop> shardLoops =
                 runners.stream().map(ShardRunner::getEventLoop).toList();
         var gateways = Gateways.createGateways(services);
-        var kvInitializer = new KvChannelInitializer(services, gateways.verdicts(), shardLoops);
+        var catalog = new CollectionCatalog(services, gateways);
+        var kvInitializer = new KvChannelInitializer(services, gateways.verdicts(), catalog, shardLoops);
         services.shards()
                 .updateAllShards(shard -> shard.setUnsentResponseCheck(kvInitializer::hasUnsentResponses))
                 .join();
         kvPort.acceptConnections(shardLoops, kvInitializer);
-        var httpInitializer = HttpApi.createChannelInitializer(services, gateways, membership);
+        var httpInitializer = HttpApi.createChannelInitializer(services, gateways, catalog, membership);
         httpPort.acceptConnections(List.of(Sockets.createEventLoop("http")), httpInitializer);
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(
                         () -> stopNode(membership, httpInitializer.getOpenRequests(), kvInitializer), "shutdown"));
         new CredentialsWatcher(config.credentialsFile(), services.authenticator()).startPolling();
         new SalvageForwarder(services, gateways).startForwarding();
+        catalog.startPolling();
         new VersionNegotiator(services).startNegotiation();
         var peerChannels = new ArrayList<PeerChannel>();
         peerChannels.add(services.rpc().getPeerChannel());

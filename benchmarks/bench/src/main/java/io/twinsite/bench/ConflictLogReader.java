@@ -43,10 +43,10 @@ final class ConflictLogReader {
     ConflictLogReader(ApiClient client, KeySpace keys, @Nullable Instant since) {
         this.client = client;
         this.keys = keys;
-        this.filter =
-                new ConflictFilter(null, keys.prefix(), null, since == null ? null : since.toString(), null, true);
+        this.filter = new ConflictFilter(
+                null, null, keys.prefix(), null, since == null ? null : since.toString(), null, true);
         var emptyRange = new ConflictFilter(
-                null, null, null, null, Instant.EPOCH.plusSeconds(1).toString(), true);
+                null, null, null, null, null, Instant.EPOCH.plusSeconds(1).toString(), true);
         this.initialNotes =
                 new ConflictQueries(client, emptyRange).fetchPage(1, null).notes();
     }

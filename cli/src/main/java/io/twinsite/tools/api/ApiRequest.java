@@ -2,6 +2,8 @@ package io.twinsite.tools.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinsite.model.CollectionName;
+import io.twinsite.model.Key;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ApiPaths;
@@ -9,6 +11,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -48,6 +51,18 @@ public final class ApiRequest {
 
     public static ApiRequest delete(String template, String... values) {
         return of("DELETE", template, values);
+    }
+
+    /** Creates a request to a template whose only placeholder is a key, which need not be UTF-8. */
+    public static ApiRequest ofKey(String method, String template, Key key) {
+        var request = new ApiRequest(
+                method, template.replace("{key}", HexFormat.of().withPrefix("%").formatHex(key.getBytes())));
+        return request.setCollection(key.getCollection());
+    }
+
+    /** Omits the default collection, so that release 0.3.0 accepts the request. */
+    public ApiRequest setCollection(CollectionName collection) {
+        return collection.isDefault() ? this : setParameter("collection", collection);
     }
 
     public ApiRequest setParameter(String name, Object value) {

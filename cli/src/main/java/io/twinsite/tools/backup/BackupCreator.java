@@ -62,7 +62,13 @@ public record BackupCreator(
                     ? List.of()
                     : new ConflictSourceFinder(directory).findSourceIds(conflictFile, conflicts);
             directory.writeManifest(manifest.withContents(new Manifest.Contents(
-                    formatCurrentTime(), partitions, conflictFile, conflicts, missingDocuments, conflictSourceIds)));
+                    formatCurrentTime(),
+                    partitions,
+                    conflictFile,
+                    conflicts,
+                    missingDocuments,
+                    conflictSourceIds,
+                    scanner.getSource().fetchCollections())));
             Directories.deleteRecursively(directory.getPath(id, CHECKPOINT_DIRECTORY_NAME));
             return id;
         }

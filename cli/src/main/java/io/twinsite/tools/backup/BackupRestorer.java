@@ -2,10 +2,12 @@ package io.twinsite.tools.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
+import io.twinsite.protocol.http.CollectionList;
 import io.twinsite.protocol.scan.ScanKey;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
+import io.twinsite.tools.api.CollectionClient;
 import io.twinsite.tools.load.ContentWrite;
 import io.twinsite.tools.load.WriteOutcome;
 import io.twinsite.tools.load.WriteWindow;
@@ -28,7 +30,7 @@ public final class BackupRestorer {
 
     private final BackupDirectory directory;
     private final SiteScanner scanner;
-    private final @Nullable Key keyPrefix;
+    private final @Nullable KeyPrefix keyPrefix;
     private final Manifest manifest;
     private final Manifest.Contents contents;
     private final BackupReader reader;
@@ -36,7 +38,7 @@ public final class BackupRestorer {
 
     /** A null {@code backupId} selects the newest backup that is not unfinished. */
     public BackupRestorer(
-            BackupDirectory directory, @Nullable Integer backupId, SiteScanner scanner, @Nullable Key keyPrefix)
+            BackupDirectory directory, @Nullable Integer backupId, SiteScanner scanner, @Nullable KeyPrefix keyPrefix)
             throws IOException {
         this.directory = directory;
         this.scanner = scanner;
@@ -63,6 +65,19 @@ public final class BackupRestorer {
     /** Describes the documents that the backup lacks. */
     public List<String> listDocumentOmissions() {
         return contents.listDocumentOmissions();
+    }
+
+    /** Creates the selected collections that have no documents, as well as the others. */
+    public void restoreCollections(CollectionClient client) {
+        CollectionList collections = contents.collections();
+        if (collections == null) {
+            return;
+        }
+        if (keyPrefix == null) {
+            client.createCollections(collections);
+        } else if (collections.listCollections().contains(keyPrefix.collection())) {
+            client.createIfAbsent(keyPrefix.collection());
+        }
     }
 
     /** A backup that followed a site's loss or outage lacks records, so the earlier ones count too, back to one that lacks none. */

@@ -2,7 +2,7 @@ package io.twinsite.tools.backup;
 
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ConflictRecord;
-import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.protocol.http.ConflictFilter;
@@ -15,6 +15,7 @@ import io.twinsite.tools.api.ConflictQueries;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ public final class ConflictRestorer {
 
     private final BackupDirectory directory;
     private final List<Manifest.Contents> sources;
-    private final @Nullable Key keyPrefix;
+    private final @Nullable KeyPrefix keyPrefix;
     private final ApiClient client;
     private final Set<RecordId> missingIds = new HashSet<>();
 
@@ -49,7 +50,10 @@ public final class ConflictRestorer {
 
     /** {@code sources} are the backups to read, newest first. */
     ConflictRestorer(
-            BackupDirectory directory, List<Manifest.Contents> sources, @Nullable Key keyPrefix, ApiClient client) {
+            BackupDirectory directory,
+            List<Manifest.Contents> sources,
+            @Nullable KeyPrefix keyPrefix,
+            ApiClient client) {
         this.directory = directory;
         this.sources = sources;
         this.keyPrefix = keyPrefix;
@@ -64,8 +68,9 @@ public final class ConflictRestorer {
         if (missingIds.isEmpty()) {
             return true;
         }
+        Map<String, String> selection = keyPrefix == null ? Map.of() : ApiPaths.toParameters(keyPrefix);
         var filter = new ConflictFilter(
-                null, keyPrefix == null ? null : keyPrefix.toString(), null, null, null, /* allSites= */ true);
+                selection.get("collection"), null, selection.get("key_prefix"), null, null, null, /* allSites= */ true);
         ConflictExportLine.Summary summary = new ConflictQueries(client, filter).scanReachableRecords(conflict -> {
             missingIds.remove(RecordId.fromConflict(conflict));
             missingIds.remove(RecordId.fromConflict(conflict, /* hasBody= */ false));

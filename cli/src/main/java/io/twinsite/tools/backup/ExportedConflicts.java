@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinsite.model.Attributes;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
@@ -14,6 +15,7 @@ import io.twinsite.model.VersionVector;
 import io.twinsite.model.WinnerContent;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ConflictJson;
+import io.twinsite.protocol.http.ExpiryTimes;
 import io.twinsite.protocol.http.VectorJson;
 import io.twinsite.protocol.http.VersionJson;
 import java.time.Instant;
@@ -28,8 +30,10 @@ final class ExportedConflicts {
 
     /** Returns the exact key, which {@link ConflictJson#key} is only if it is UTF-8. */
     static Key decodeKey(ConflictJson conflict) {
-        return new Key(Base64.getUrlDecoder()
-                .decode(conflict.id().substring(0, conflict.id().indexOf('.'))));
+        return new Key(
+                CollectionName.parseOrDefault(conflict.collection()),
+                Base64.getUrlDecoder()
+                        .decode(conflict.id().substring(0, conflict.id().indexOf('.'))));
     }
 
     /** A body that was pending counts as discarded, because no stream will deliver it. */
@@ -52,7 +56,7 @@ final class ExportedConflicts {
                 toVector(loser.vector()),
                 loser.deleted(),
                 bodyState,
-                toContent(loser.flags(), body, loser.attributes()),
+                toContent(loser.flags(), body, loser.attributes()).withExpiry(ExpiryTimes.parseTime(loser.expiresAt())),
                 ConflictRecord.Reason.valueOf(conflict.reason().toUpperCase(Locale.ROOT)),
                 toVersion(conflict.winner().version()),
                 toVector(conflict.winner().vector()),
@@ -67,9 +71,10 @@ final class ExportedConflicts {
                 requireNonNull(winner.deleted())
                         ? WinnerContent.DELETED
                         : WinnerContent.of(toContent(
-                                requireNonNull(winner.flags()),
-                                Base64.getDecoder().decode(requireNonNull(winner.bodyBase64())),
-                                requireNonNull(winner.attributes())));
+                                        requireNonNull(winner.flags()),
+                                        Base64.getDecoder().decode(requireNonNull(winner.bodyBase64())),
+                                        requireNonNull(winner.attributes()))
+                                .withExpiry(ExpiryTimes.parseTime(winner.expiresAt())));
         };
     }
 

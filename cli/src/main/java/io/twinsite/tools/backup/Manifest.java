@@ -1,5 +1,6 @@
 package io.twinsite.tools.backup;
 
+import io.twinsite.protocol.http.CollectionList;
 import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.tools.scan.PageSource;
 import io.twinsite.tools.scan.PartitionScan;
@@ -30,7 +31,7 @@ record Manifest(
 
     /**
      * {@code partitions} is indexed by partition. {@code conflictSourceIds} are the earlier backups that alone hold some
-     * conflict records; null in a backup of an earlier release.
+     * conflict records. They and {@code collections} are null in a backup of an earlier release.
      */
     record Contents(
             String finishedAt,
@@ -38,7 +39,8 @@ record Manifest(
             BackupFile conflictFile,
             ConflictExportLine.Summary conflicts,
             @Nullable MissingDocuments missingDocuments,
-            @Nullable List<Integer> conflictSourceIds) {
+            @Nullable List<Integer> conflictSourceIds,
+            @Nullable CollectionList collections) {
         List<BackupFile> listDocumentFiles() {
             return partitions.stream()
                     .flatMap(partition -> partition.files().stream())

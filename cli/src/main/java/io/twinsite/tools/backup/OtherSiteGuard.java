@@ -24,7 +24,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -141,11 +140,9 @@ public final class OtherSiteGuard {
 
     /** Returns this site's view of {@code key}, which a lost document lacks, and then the other site's. */
     private List<SiteView> fetchViews(Key key, boolean requiresLocalView) {
-        String path =
-                ApiPaths.EXPLAIN.replace("{key}", HexFormat.of().withPrefix("%").formatHex(key.getBytes()));
         lookupPermits.acquireUninterruptibly();
         try {
-            var explanation = fetchExplanation(path);
+            var explanation = fetchExplanation(key);
             if (explanation.sites().stream().noneMatch(view -> view.site().equals(otherSite))
                     || (requiresLocalView && explanation.sites().size() < Sites.NAMES.size())) {
                 throw new ToolException("the restore has stopped; run it again to continue: key=%s, %s"
@@ -159,8 +156,9 @@ public final class OtherSiteGuard {
         }
     }
 
-    private Explanation fetchExplanation(String path) {
-        return client.fetchJson(ApiRequest.get(path).setParameter("omit_conflicts", true), Explanation.class);
+    private Explanation fetchExplanation(Key key) {
+        return client.fetchJson(
+                ApiRequest.ofKey("GET", ApiPaths.EXPLAIN, key).setParameter("omit_conflicts", true), Explanation.class);
     }
 
     private boolean hasWriteInTransit(ContentWrite write) {
@@ -255,7 +253,8 @@ public final class OtherSiteGuard {
         var ids = new TreeSet<String>();
         // The node counts the age from the request's arrival.
         var age = Duration.ofNanos(System.nanoTime() - previousCheckNanos).plus(CHECK_INTERVAL);
-        var filter = new ConflictFilter(null, null, otherSite, Durations.format(age), null, /* allSites= */ false);
+        var filter =
+                new ConflictFilter(null, null, null, otherSite, Durations.format(age), null, /* allSites= */ false);
         new ConflictQueries(client, filter).scanRecords(conflict -> {
             if (hasLostToRestore(conflict, bodyHashes)) {
                 ids.add(conflict.id());

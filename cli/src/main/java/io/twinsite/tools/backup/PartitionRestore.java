@@ -62,7 +62,10 @@ final class PartitionRestore {
     private void replaceLostDocument(Key key, Content content) {
         if (!content.userAttributes().equals(Attributes.EMPTY)) {
             writer.accept(
-                    new ContentWrite(key, Content.ofRaw(content.flags(), content.body()), ContentWrite.Mode.UPSERT),
+                    new ContentWrite(
+                            key,
+                            Content.ofRaw(content.flags(), content.body()).withExpiry(content.expiryMillis()),
+                            ContentWrite.Mode.UPSERT),
                     outcome -> requireDefiniteOutcome(key, outcome));
         }
         submitWrite(new ContentWrite(key, content, ContentWrite.Mode.UPSERT));

@@ -45,8 +45,8 @@ final class BackupCommand {
         int id;
         try (var pages = scanOptions.connectToSite(cluster, site);
                 var client = ApiClient.forSite(cluster, site)) {
-            var conflicts =
-                    new ConflictQueries(client, new ConflictFilter(null, null, null, null, null, /* allSites= */ true));
+            var conflicts = new ConflictQueries(
+                    client, new ConflictFilter(null, null, null, null, null, null, /* allSites= */ true));
             id = new BackupCreator(directory, scanOptions.createScanner(pages), site, writer -> {
                         Terminal.printDiagnostic("Copied the documents. Copying the conflict logs.");
                         return conflicts.exportRecords(writer);

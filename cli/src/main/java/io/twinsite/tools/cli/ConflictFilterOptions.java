@@ -3,11 +3,16 @@ package io.twinsite.tools.cli;
 import io.twinsite.protocol.http.ConflictFilter;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.terminal.CommandLines.SiteConverter;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The mixin that selects conflict records. */
 final class ConflictFilterOptions {
+    @Mixin
+    private final CollectionOptions collection = new CollectionOptions();
+
     @Option(names = "--key", paramLabel = "KEY", description = "Only this key.")
     private @Nullable String key;
 
@@ -38,7 +43,14 @@ final class ConflictFilterOptions {
     private @Nullable String site;
 
     ConflictFilter toFilter() {
-        return new ConflictFilter(key, keyPrefix, origin, since, until, /* allSites= */ site == null);
+        return new ConflictFilter(
+                Objects.toString(collection.findCollection(), null),
+                key,
+                keyPrefix,
+                origin,
+                since,
+                until,
+                /* allSites= */ site == null);
     }
 
     ApiClient connectToLogs(ClusterOptions clusterOptions) {

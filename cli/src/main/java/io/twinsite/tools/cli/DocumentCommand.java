@@ -2,6 +2,7 @@ package io.twinsite.tools.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ClusterStatus;
@@ -36,22 +37,40 @@ final class DocumentCommand {
         }
     }
 
+    /** The argument and the option that name a document. */
+    static final class KeyOptions {
+        @Parameters(index = "0", paramLabel = "KEY")
+        private String text = "";
+
+        @Mixin
+        private final CollectionOptions collection = new CollectionOptions();
+
+        ApiRequest createRequest(String method, String template) {
+            return ApiRequest.of(method, template, text).setCollection(collection.getCollection());
+        }
+
+        @Override
+        public String toString() {
+            return Key.formatKey(text, collection.getCollection().formatUnlessDefault());
+        }
+    }
+
     @Mixin
     private final ClusterOptions clusterOptions = new ClusterOptions();
 
     @Command(
             name = "get",
             description = "Print a document's body: byte for byte to a file or pipe, escaped to a terminal.")
-    void getDocument(@Parameters(paramLabel = "KEY") String key, @Mixin SiteOptions site, @Mixin OutputOptions output) {
+    void getDocument(@Mixin KeyOptions key, @Mixin SiteOptions site, @Mixin OutputOptions output) {
         try (var client = site.connectToSite(clusterOptions)) {
-            HttpResponse<byte[]> response = client.fetchResponse(ApiRequest.get(ApiPaths.DOCUMENT, key));
-            output.printResult(DocumentJson.of(key, response), _ -> Terminal.printBytes(response.body()));
+            HttpResponse<byte[]> response = client.fetchResponse(key.createRequest("GET", ApiPaths.DOCUMENT));
+            output.printResult(DocumentJson.of(key.text, response), _ -> Terminal.printBytes(response.body()));
         }
     }
 
     @Command(name = "put", description = "Write a document. A write to a locked document waits for the lock.")
     void putDocument(
-            @Parameters(index = "0", paramLabel = "KEY") String key,
+            @Mixin KeyOptions key,
             @Parameters(
                             index = "1",
                             arity = "0..1",
@@ -69,8 +88,8 @@ final class DocumentCommand {
         if (body != null && file != null) {
             throw new IllegalArgumentException("BODY and --file are mutually exclusive: file=" + file);
         }
-        var request =
-                ApiRequest.put(ApiPaths.DOCUMENT, key).setBody(body == null ? readBody(file) : body.getBytes(UTF_8));
+        var request = key.createRequest("PUT", ApiPaths.DOCUMENT)
+                .setBody(body == null ? readBody(file) : body.getBytes(UTF_8));
         if (ifAbsent) {
             request.setHeader("If-None-Match", "*");
         }
@@ -79,35 +98,32 @@ final class DocumentCommand {
 
     @Command(name = "delete", description = "Delete a document.")
     void deleteDocument(
-            @Parameters(paramLabel = "KEY") String key,
-            @Mixin CasOptions cas,
-            @Mixin SiteOptions site,
-            @Mixin OutputOptions output) {
-        sendWrite(cas.addCondition(ApiRequest.delete(ApiPaths.DOCUMENT, key)), "Deleted " + key, site, output);
+            @Mixin KeyOptions key, @Mixin CasOptions cas, @Mixin SiteOptions site, @Mixin OutputOptions output) {
+        sendWrite(cas.addCondition(key.createRequest("DELETE", ApiPaths.DOCUMENT)), "Deleted " + key, site, output);
     }
 
     @Command(name = "explain", description = "Show both sites' versions, locks, queued writes and conflicts for a key.")
-    void explainDocument(
-            @Parameters(paramLabel = "KEY") String key, @Mixin SiteOptions site, @Mixin OutputOptions output) {
+    void explainDocument(@Mixin KeyOptions key, @Mixin SiteOptions site, @Mixin OutputOptions output) {
         try (var client = site.connectToSiteOrAny(clusterOptions)) {
             output.printResult(
-                    client.fetchJson(ApiRequest.get(ApiPaths.EXPLAIN, key), Explanation.class),
+                    client.fetchJson(key.createRequest("GET", ApiPaths.EXPLAIN), Explanation.class),
                     DocumentPrinter::printExplanation);
         }
     }
 
     @Command(name = "accept-loss", description = "Delete a damaged document that has no intact copy, at both sites.")
     void acceptLoss(
-            @Parameters(paramLabel = "KEY") String key,
+            @Mixin KeyOptions key,
             @Mixin SiteOptions site,
             @Mixin ConfirmationOptions confirmation,
             @Mixin OutputOptions output) {
         try (var client = site.connectToSite(clusterOptions)) {
-            DamagePrinter.printSilentNodes(client.fetchJson(ApiRequest.get(ApiPaths.STATUS), ClusterStatus.class), key);
+            DamagePrinter.printSilentNodes(
+                    client.fetchJson(ApiRequest.get(ApiPaths.STATUS), ClusterStatus.class), key.toString());
         }
         confirmation.confirmAction(
                 "This deletes the document at both sites, if all its replicas confirm that they have no intact copy.");
-        sendWrite(ApiRequest.post(ApiPaths.ACCEPT_LOSS, key), "Deleted " + key, site, output);
+        sendWrite(key.createRequest("POST", ApiPaths.ACCEPT_LOSS), "Deleted " + key, site, output);
     }
 
     private void sendWrite(ApiRequest request, String action, SiteOptions site, OutputOptions output) {

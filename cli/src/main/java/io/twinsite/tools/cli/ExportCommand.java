@@ -3,7 +3,10 @@ package io.twinsite.tools.cli;
 import static io.twinsite.tools.terminal.Quantities.formatCount;
 
 import io.twinsite.files.Directories;
-import io.twinsite.model.Key;
+import io.twinsite.model.CollectionName;
+import io.twinsite.model.KeyPrefix;
+import io.twinsite.protocol.http.CollectionList;
+import io.twinsite.tools.ToolException;
 import io.twinsite.tools.load.ExportStream;
 import io.twinsite.tools.load.Exporter;
 import io.twinsite.tools.scan.SiteScanner;
@@ -58,7 +61,10 @@ final class ExportCommand implements Callable<Integer> {
         }
         try (var pages =
                 scanOptions.connectToSite(clusterOptions.readClusterFile(), site.resolveSite(clusterOptions))) {
-            Key prefix = keyPrefix.getPrefix();
+            KeyPrefix prefix = keyPrefix.getPrefix();
+            if (prefix != null && !prefix.collection().isDefault()) {
+                requireCollection(pages.fetchCollections(), prefix.collection());
+            }
             SiteScanner scanner = scanOptions.createScanner(pages);
             long documentCount = file == null
                     ? new Exporter(scanner, standardOutput).exportDocuments(prefix)
@@ -68,7 +74,13 @@ final class ExportCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    private static long exportToFile(SiteScanner scanner, @Nullable Key prefix, Path file) throws IOException {
+    private static void requireCollection(@Nullable CollectionList collections, CollectionName collection) {
+        if (collections == null || !collections.listCollections().contains(collection)) {
+            throw new ToolException("collection does not exist: collection=" + collection);
+        }
+    }
+
+    private static long exportToFile(SiteScanner scanner, @Nullable KeyPrefix prefix, Path file) throws IOException {
         if (Files.exists(file)) {
             throw new FileAlreadyExistsException(file.toString());
         }

@@ -3,6 +3,7 @@ package io.twinsite.tools.cli;
 import static io.twinsite.tools.terminal.Quantities.formatCount;
 import static io.twinsite.tools.terminal.Quantities.formatMillis;
 
+import io.twinsite.model.CollectionName;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.load.BulkLoader;
@@ -50,6 +51,12 @@ final class LoadCommand implements Callable<Integer> {
             description = "Store each whole line, keyed by this top-level field.")
     private @Nullable String keyField;
 
+    @Option(
+            names = "--collection",
+            paramLabel = "[SCOPE.]NAME",
+            description = "The collection of lines that name none. A missing collection is created.")
+    private @Nullable String collection;
+
     @Option(names = "--overwrite", description = "Replace existing documents.")
     private boolean overwrite;
 
@@ -63,6 +70,7 @@ final class LoadCommand implements Callable<Integer> {
         LoadResult result;
         try (InputStream input = file.equals(STANDARD_INPUT) ? System.in : new FileInputStream(file.toFile())) {
             var reader = new RecordReader(input, keyField);
+            reader.setDefaultCollection(CollectionName.parseOrDefault(collection));
             reader.setAllowsIncomplete(allowsIncomplete);
             result = loadRecords(reader, Files.isRegularFile(file) ? Files.size(file) : 0);
         }

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The node that {@code --url} names, and the credentials for it. */
@@ -58,8 +59,13 @@ final class RemoteNode {
     }
 
     ClusterFile fetchClusterFile() {
+        SiteList list = fetchSites();
         return new ClusterFile(
-                username, password, ClusterFile.BUCKET, caFile, fetchSites().sites());
+                username,
+                password,
+                Objects.requireNonNullElse(list.bucket(), ClusterFile.DEFAULT_BUCKET),
+                caFile,
+                list.sites());
     }
 
     private static void validateUrl(URI url) {

@@ -9,6 +9,7 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiException;
+import io.twinsite.tools.api.CollectionClient;
 import io.twinsite.tools.backup.BackupDirectory;
 import io.twinsite.tools.backup.BackupRestorer;
 import io.twinsite.tools.backup.ConflictRestorer;
@@ -111,6 +112,9 @@ final class RestoreCommand implements Callable<Integer> {
             if (hasWrites) {
                 confirmation.confirmAction(
                         planText + "\nThe replaced bodies are not kept; `backup create` saves them.");
+            }
+            if (!restoresOnlyConflicts) {
+                restorer.restoreCollections(new CollectionClient(apiClient));
             }
             // A plan is also empty while the mistake is still in the other site's backlog.
             if (hasWrites || !(restoresOnlyConflicts || otherSite.isIgnored())) {

@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             VerifyCommand.class,
             ImporterCommand.class,
             DocumentCommand.class,
+            CollectionCommand.class,
             LoadCommand.class,
             ExportCommand.class,
             BackupCommand.class,

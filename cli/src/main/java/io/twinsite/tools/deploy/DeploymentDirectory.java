@@ -123,6 +123,7 @@ public record DeploymentDirectory(Path root) {
                 .map(node -> new NodeConfig(
                         node.name(),
                         identity.clusterId(),
+                        inventory.bucket(),
                         inventory.getDataDirectory(node),
                         node.getListenHost(),
                         inventory.partitionCount(),
@@ -142,7 +143,8 @@ public record DeploymentDirectory(Path root) {
                 .map(site -> createSiteEntry(site, configs, usesTls))
                 .toList();
         var admin = credentials.getUser(Role.ADMIN);
-        return new ClusterFile(admin.username(), admin.password(), ClusterFile.BUCKET, usesTls ? CA_FILE : null, sites);
+        return new ClusterFile(
+                admin.username(), admin.password(), configs.getFirst().getBucket(), usesTls ? CA_FILE : null, sites);
     }
 
     private SiteEntry createSiteEntry(String site, List<NodeConfig> configs, boolean usesTls) {

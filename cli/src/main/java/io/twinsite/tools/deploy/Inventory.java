@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The operator's description of both sites.
  *
+ * @param bucket null for the default name
  * @param replicaLayout null keeps the initial layout of an existing cluster, and makes a new one overlapping
  * @param dataDirectory path on each host; a relative path is resolved against the node's configuration directory
  * @param tls null enables TLS unless every node listens on loopback
  */
 public record Inventory(
+        @Nullable String bucket,
         int partitionCount,
         int shardCount,
         @Nullable ReplicaLayout replicaLayout,

@@ -1,6 +1,8 @@
 package io.twinsite.tools.importer;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.twinsite.files.AtomicFiles;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.DecimalString;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state from which an importer resumes. Every change up to {@code cursors} has been imported, unless its document is
@@ -33,7 +36,12 @@ record Checkpoint(
 
     /** {@code cas} is the document's CAS when it was last seen. */
     @SuppressWarnings("ArrayRecordComponent")
-    record PendingDocument(byte[] key, @DecimalString long cas) {}
+    record PendingDocument(
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String collection,
+
+            byte[] key,
+            @DecimalString long cas) {}
 
     Checkpoint(String site, boolean startedAtEnd, Map<Integer, String> cursors, List<PendingImport> pendingImports) {
         this(
@@ -42,7 +50,10 @@ record Checkpoint(
                 startedAtEnd,
                 cursors,
                 pendingImports.stream()
-                        .map(change -> new PendingDocument(change.key().getBytes(), change.cas()))
+                        .map(change -> new PendingDocument(
+                                change.key().getCollection().formatUnlessDefault(),
+                                change.key().getBytes(),
+                                change.cas()))
                         .toList());
     }
 
@@ -76,7 +87,11 @@ record Checkpoint(
 
     List<PendingImport> listPendingImports() {
         return pendingDocuments.stream()
-                .map(document -> new PendingImport(new Key(document.key()), null, document.cas(), 0))
+                .map(document -> new PendingImport(
+                        new Key(CollectionName.parseOrDefault(document.collection()), document.key()),
+                        null,
+                        document.cas(),
+                        0))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package io.twinsite.tools.importer;
 
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
 import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.http.VersionJson;
@@ -16,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 record PendingImport(Key key, @Nullable VersionJson version, long cas, long round) {
     /** Throws {@link IllegalArgumentException} if {@code change} lacks the exact form of a key that is not UTF-8. */
     static PendingImport fromChange(ChangeJson change, long round) {
+        var collection = CollectionName.parseOrDefault(change.collection());
         Key key = change.keyBase64() == null
-                ? Key.of(change.key())
-                : new Key(Base64.getDecoder().decode(change.keyBase64()));
+                ? Key.of(collection, change.key())
+                : new Key(collection, Base64.getDecoder().decode(change.keyBase64()));
         // An import raises the CAS above the timestamp, so a change whose CAS equals it has not been imported.
         boolean isUnimported = change.cas() == change.version().timestamp();
         return new PendingImport(key, isUnimported ? change.version() : null, change.cas(), round);

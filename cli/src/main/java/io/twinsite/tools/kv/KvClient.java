@@ -37,6 +37,7 @@ public final class KvClient implements AutoCloseable {
     private final EventLoop eventLoop;
     private final KvRouter router;
     private final ArrayDeque<Call> retryQueue = new ArrayDeque<>();
+    private final CollectionIds collectionIds = new CollectionIds();
     private final Future<?> timer;
     private volatile boolean retriesRefusals = true;
     private long tickCount;
@@ -186,6 +187,13 @@ public final class KvClient implements AutoCloseable {
                 retryQueue.add(this);
                 return;
             }
+            byte[] keyField = collectionIds.encodeKey(request.key(), connection);
+            if (keyField == null) {
+                var _ = collectionIds
+                        .lookUpId(request.key().getCollection(), connection)
+                        .thenAccept(this::onIdResponse);
+                return;
+            }
             handler.onAttempt();
             connection.sendFrame(KvFrame.createRequest(
                     request.opcode(),
@@ -193,8 +201,22 @@ public final class KvClient implements AutoCloseable {
                     connection.registerRequest(this, deadlineNanos),
                     request.cas(),
                     request.extras(),
-                    request.key().getBytes(),
+                    keyField,
                     request.value()));
+        }
+
+        private void onIdResponse(KvFrame response) {
+            switch (response.partitionOrStatus()) {
+                case KvStatus.SUCCESS -> sendRequest();
+                case KvStatus.AMBIGUOUS, KvStatus.TEMPORARY_FAILURE -> retryAfterBackoff();
+                default -> handler.onResponse(response);
+            }
+        }
+
+        private void retryAfterBackoff() {
+            refusedNanos = System.nanoTime();
+            backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos + MILLISECONDS.toNanos(TICK_MILLIS));
+            retryQueue.add(this);
         }
 
         @Override
@@ -204,9 +226,10 @@ public final class KvClient implements AutoCloseable {
                 router.offerClusterMap(response.value());
                 retryQueue.add(this);
             } else if (status == KvStatus.TEMPORARY_FAILURE && retriesRefusals) {
-                refusedNanos = System.nanoTime();
-                backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos + MILLISECONDS.toNanos(TICK_MILLIS));
-                retryQueue.add(this);
+                retryAfterBackoff();
+            } else if (status == KvStatus.UNKNOWN_COLLECTION) {
+                collectionIds.forgetId(request.key().getCollection());
+                retryAfterBackoff();
             } else {
                 handler.onResponse(response);
             }

@@ -40,6 +40,7 @@ final class KvConnection {
     private @Nullable ByteBuf output;
     private long lastInputNanos = System.nanoTime();
     private long busySinceNanos;
+    private boolean hasCollections;
     private String closeReason = "closed by the node";
 
     KvConnection(
@@ -78,6 +79,15 @@ final class KvConnection {
 
     CompletableFuture<Void> getConnectedFuture() {
         return connected;
+    }
+
+    /** Returns whether the node accepted {@link io.twinsite.protocol.kv.KvFeature#COLLECTIONS}, as 0.3.0 does not. */
+    boolean hasCollections() {
+        return hasCollections;
+    }
+
+    void setHasCollections(boolean hasCollections) {
+        this.hasCollections = hasCollections;
     }
 
     boolean isOpen() {

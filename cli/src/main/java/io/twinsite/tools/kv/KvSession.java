@@ -25,6 +25,7 @@ final class KvSession {
         KvFeature.DUPLEX,
         KvFeature.CONFIG_PUSH,
         KvFeature.UNORDERED_EXECUTION,
+        KvFeature.COLLECTIONS,
         KvFeature.VERSION_VECTORS
     };
 
@@ -35,6 +36,7 @@ final class KvSession {
         return connection
                 .getConnectedFuture()
                 .thenCompose(_ -> sendCommand(connection, KvOpcode.HELLO, "twinsite-tools", encodeFeatures()))
+                .thenAccept(accepted -> connection.setHasCollections(hasFeature(accepted, KvFeature.COLLECTIONS)))
                 .thenCompose(_ -> authenticate(connection, new ScramClient(cluster.username(), cluster.password())))
                 .thenCompose(_ -> sendCommand(connection, KvOpcode.SELECT_BUCKET, cluster.bucket(), NO_BYTES))
                 .thenCompose(_ -> fetchClusterMap(connection));
@@ -51,6 +53,10 @@ final class KvSession {
                 .thenCompose(signature -> scram.isServerAuthentic(signature)
                         ? CompletableFuture.completedFuture(signature)
                         : CompletableFuture.failedFuture(new IOException("the node's SCRAM signature is wrong")));
+    }
+
+    private static boolean hasFeature(byte[] features, int feature) {
+        return ByteBuffer.wrap(features).asCharBuffer().chars().anyMatch(code -> code == feature);
     }
 
     private static byte[] encodeFeatures() {
@@ -73,8 +79,12 @@ final class KvSession {
                         .formatted(opcode, status, new String(response.value(), UTF_8))));
             }
         };
+        sendCommand(connection, opcode, key, value, handler);
+        return result;
+    }
+
+    static void sendCommand(KvConnection connection, int opcode, String key, byte[] value, ResponseHandler handler) {
         int opaque = connection.registerRequest(handler, System.nanoTime() + TIMEOUT_NANOS);
         connection.sendFrame(KvFrame.createRequest(opcode, 0, opaque, 0, NO_BYTES, key.getBytes(UTF_8), value));
-        return result;
     }
 }

@@ -2,7 +2,7 @@ package io.twinsite.tools.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.scan.PartitionScan;
 import io.twinsite.tools.scan.SiteScanner;
@@ -40,7 +40,7 @@ public final class Exporter {
     }
 
     /** Returns the number of documents, or throws if any is missing. */
-    public long exportDocuments(@Nullable Key keyPrefix) throws IOException {
+    public long exportDocuments(@Nullable KeyPrefix keyPrefix) throws IOException {
         boolean isComplete = false;
         try {
             List<String> lostKeys =
@@ -57,7 +57,7 @@ public final class Exporter {
         }
     }
 
-    private List<String> exportPartition(int partition, @Nullable Key keyPrefix) throws IOException {
+    private List<String> exportPartition(int partition, @Nullable KeyPrefix keyPrefix) throws IOException {
         PartitionScan scan = scanner.startScan(partition, null, keyPrefix);
         var batch = new ByteArrayOutputStream();
         batch.writeBytes(RECORD_END);

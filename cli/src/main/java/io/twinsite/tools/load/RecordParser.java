@@ -9,10 +9,12 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import io.twinsite.model.AttributeRules;
 import io.twinsite.model.Attributes;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.protocol.config.Validation;
+import io.twinsite.protocol.http.ExpiryTimes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.SortedMap;
@@ -36,6 +38,8 @@ final class RecordParser {
     private @Nullable Key key;
     private byte @Nullable [] body;
     private @Nullable Integer flags;
+    private @Nullable CollectionName collection;
+    private long expiryMillis = Content.NO_EXPIRY;
     private int defaultFlags = Content.JSON_FLAGS;
 
     /** {@code parser} is at the start of the object. With a {@code keyField}, the whole object is the body. */
@@ -46,7 +50,7 @@ final class RecordParser {
         this.storesWholeLine = keyField != null;
     }
 
-    LoadRecord parseRecord(long lineNumber) throws IOException {
+    LoadRecord parseRecord(long lineNumber, CollectionName defaultCollection) throws IOException {
         int objectOffset = getTokenOffset();
         for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
             parser.nextToken();
@@ -66,10 +70,11 @@ final class RecordParser {
         Validation.requireInRange("body_bytes", body.length, 0, Limits.MAX_BODY_BYTES);
         Attributes userAttributes = attributes.isEmpty() ? Attributes.EMPTY : Attributes.fromMap(attributes);
         Validation.requireInRange("attribute_bytes", userAttributes.getSizeBytes(), 0, Limits.MAX_ATTRIBUTE_BYTES);
+        CollectionName recordCollection = requireNonNullElse(collection, defaultCollection);
         return new LoadRecord(
                 lineNumber,
-                key,
-                new Content(requireNonNullElse(flags, defaultFlags), Content.RAW, body, userAttributes));
+                recordCollection.isDefault() ? key : new Key(recordCollection, key.getBytes()),
+                new Content(requireNonNullElse(flags, defaultFlags), Content.RAW, body, userAttributes, expiryMillis));
     }
 
     private void parseField(String field) throws IOException {
@@ -87,6 +92,15 @@ final class RecordParser {
                 body = parseBase64(field);
                 defaultFlags = Content.BINARY_FLAGS;
             }
+            case "collection" -> {
+                requireField(collection == null, field);
+                String text = parseOptionalText(field);
+                collection = text == null ? null : CollectionName.parse(text);
+            }
+            case "expires_at" -> {
+                requireField(expiryMillis == Content.NO_EXPIRY, field);
+                expiryMillis = ExpiryTimes.parseTime(parseOptionalText(field));
+            }
             case "flags" -> {
                 requireField(flags == null, field);
                 flags = parseFlags();
@@ -95,6 +109,15 @@ final class RecordParser {
             case "attributes_base64" -> parseAttributes(field, /* isBase64= */ true);
             default -> requireField(false, field);
         }
+    }
+
+    /** Data frame libraries write null for a field that only other lines have. */
+    private @Nullable String parseOptionalText(String field) throws IOException {
+        if (!parser.hasToken(JsonToken.VALUE_STRING) && !parser.hasToken(JsonToken.VALUE_NULL)) {
+            throw new IllegalArgumentException(
+                    "field \"%s\" must be a string: value=%.40s".formatted(field, parser.getText()));
+        }
+        return parser.getValueAsString();
     }
 
     private int parseFlags() throws IOException {
@@ -160,7 +183,7 @@ final class RecordParser {
                     "field \"%s\" must be a string or an integer: value=%s".formatted(keyField, text));
         }
         Key key = Key.of(text);
-        if (!key.toString().equals(text)) {
+        if (!key.decodeText().equals(text)) {
             throw new IllegalArgumentException("key has an unpaired surrogate: key=" + key);
         }
         return key;

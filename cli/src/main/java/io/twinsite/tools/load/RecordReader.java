@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.JsonEOFException;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Limits;
 import io.twinsite.tools.ToolException;
 import java.io.IOException;
@@ -36,6 +37,7 @@ public final class RecordReader {
     private final @Nullable String keyField;
     private final ExportMarkers exportMarkers = new ExportMarkers();
     private boolean allowsIncomplete;
+    private CollectionName defaultCollection = CollectionName.DEFAULT;
     private long lineNumber;
 
     /** With a {@code keyField}, each line is a document; otherwise it has the fields {@code key} and {@code body}. */
@@ -47,6 +49,11 @@ public final class RecordReader {
     /** Sets whether the input may be empty, or hold the first line of an export without its last. */
     public void setAllowsIncomplete(boolean allowsIncomplete) {
         this.allowsIncomplete = allowsIncomplete;
+    }
+
+    /** Sets the collection of the lines that name none. */
+    public void setDefaultCollection(CollectionName defaultCollection) {
+        this.defaultCollection = defaultCollection;
     }
 
     public long getReadByteCount() {
@@ -103,7 +110,7 @@ public final class RecordReader {
             }
             if (parser.isExpectedStartObjectToken()) {
                 int startOffset = (int) parser.currentTokenLocation().getByteOffset();
-                LoadRecord record = new RecordParser(parser, line, keyField).parseRecord(lineNumber);
+                LoadRecord record = new RecordParser(parser, line, keyField).parseRecord(lineNumber, defaultCollection);
                 exportMarkers.countMarkers(
                         line, startOffset, (int) parser.currentLocation().getByteOffset());
                 if (parser.nextToken() == null) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
+import io.twinsite.protocol.http.ExpiryTimes;
 import io.twinsite.tools.terminal.Terminal;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,7 +32,10 @@ final class RecordWriter {
     /** Returns the line with its line feed. */
     static String formatLine(Key key, Content content) {
         var line = new StringJoiner(",", "{", "}\n");
-        String keyText = key.toString();
+        if (!key.getCollection().isDefault()) {
+            line.add("\"collection\":\"" + key.getCollection() + '"');
+        }
+        String keyText = key.decodeText();
         line.add(
                 Arrays.equals(keyText.getBytes(UTF_8), key.getBytes())
                         ? "\"key\":" + Terminal.formatJson(keyText)
@@ -39,6 +43,9 @@ final class RecordWriter {
         String body = toEmbeddableJson(content.body());
         if (body == null || content.flags() != Content.JSON_FLAGS) {
             line.add("\"flags\":" + Integer.toUnsignedString(content.flags()));
+        }
+        if (content.hasExpiry()) {
+            line.add("\"expires_at\":\"" + ExpiryTimes.formatTime(content) + '"');
         }
         addAttributes(line, content.userAttributes());
         return line.add(body == null ? "\"body_base64\":" + formatBase64(content.body()) : "\"body\":" + body)

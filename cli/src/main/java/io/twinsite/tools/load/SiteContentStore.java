@@ -31,13 +31,13 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -152,6 +152,7 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
         };
         byte[] extras = ByteBuffer.allocate(2 * Integer.BYTES)
                 .putInt(write.content().flags())
+                .putInt((int) TimeUnit.MILLISECONDS.toSeconds(write.content().expiryMillis()))
                 .array();
         return new KvRequest(
                 opcode,
@@ -167,6 +168,7 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
         Map<String, String> attributes = content.userAttributes().toMap();
         if (write.mode() != ContentWrite.Mode.INSERT
                 || content.flags() != Content.JSON_FLAGS
+                || content.hasExpiry()
                 || attributes.size() >= PathSpec.MAX_SPEC_COUNT
                 || !attributes.keySet().stream().allMatch(PLAIN_ATTRIBUTE_NAME.asMatchPredicate())) {
             return null;
@@ -198,9 +200,7 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
         var body = new ByteWriter();
         body.writeByte(PartitionPage.FORMAT_VERSION);
         write.content().writeTo(body);
-        // A key need not be UTF-8, so each byte is percent-encoded.
-        String encodedKey = HexFormat.of().withPrefix("%").formatHex(write.key().getBytes());
-        var request = ApiRequest.put(ApiPaths.CONTENT.replace("{key}", encodedKey))
+        var request = ApiRequest.ofKey("PUT", ApiPaths.CONTENT, write.key())
                 .setHeader(ApiHeaders.LEADER_ONLY, "true")
                 .setBody(body.toByteArray());
         return switch (write.mode()) {

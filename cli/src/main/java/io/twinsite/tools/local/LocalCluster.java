@@ -234,6 +234,7 @@ public final class LocalCluster {
                 .toList();
         directory.generateFiles(
                 new Inventory(
+                        settings.bucket(),
                         settings.partitions(),
                         sizing.shardCount(),
                         /* replicaLayout= */ null,

@@ -16,6 +16,12 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code up} that describe a cluster. An omitted option keeps its stored or default value. */
 public final class LocalClusterOptions {
+    @Option(
+            names = "--bucket",
+            paramLabel = "NAME",
+            description = "The bucket that the SDKs open (default: shipments).")
+    private @Nullable String bucket;
+
     @Option(names = "--nodes-per-site", paramLabel = "N", description = "Nodes at each site (default: 3).")
     private @Nullable Integer nodesPerSite;
 
@@ -101,6 +107,7 @@ public final class LocalClusterOptions {
         mergedTuning.putAll(tuning);
         mergedTuning.values().removeIf(String::isEmpty);
         return new LocalSettings(
+                bucket == null ? stored.bucket() : bucket,
                 requireNonNullElse(nodesPerSite, stored.nodesPerSite()),
                 requireNonNullElse(partitions, stored.partitions()),
                 requireNonNullElse(basePort, stored.basePort()),

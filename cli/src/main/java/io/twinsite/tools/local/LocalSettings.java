@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored values of {@link LocalClusterOptions}. {@link NodeSizing} derives a null shard count or heap. */
 public record LocalSettings(
+        @Nullable String bucket,
         int nodesPerSite,
         int partitions,
         int basePort,
@@ -32,6 +33,7 @@ public record LocalSettings(
     private static final ByteSize MIN_HEAP = ByteSize.ofMebibytes(64);
 
     static final LocalSettings DEFAULTS = new LocalSettings(
+            /* bucket= */ null,
             Inventory.REPLICA_COUNT,
             NodeConfig.DEFAULT_PARTITION_COUNT,
             Inventory.Node.DEFAULT_KV_PORT,
@@ -55,7 +57,18 @@ public record LocalSettings(
 
     LocalSettings withNodesPerSite(int newNodesPerSite) {
         return new LocalSettings(
-                newNodesPerSite, partitions, basePort, link, tls, shards, heap, tuning, jvmOptions, nodeCpus, linkCpus);
+                bucket,
+                newNodesPerSite,
+                partitions,
+                basePort,
+                link,
+                tls,
+                shards,
+                heap,
+                tuning,
+                jvmOptions,
+                nodeCpus,
+                linkCpus);
     }
 
     public int getNodeCount() {

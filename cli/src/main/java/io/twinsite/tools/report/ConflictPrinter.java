@@ -5,6 +5,7 @@ import static io.twinsite.tools.terminal.Terminal.printDiagnostic;
 import static io.twinsite.tools.terminal.Terminal.printLine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinsite.model.Key;
 import io.twinsite.protocol.http.ConflictExportLine.Summary;
 import io.twinsite.protocol.http.ConflictFeedLine;
 import io.twinsite.protocol.http.ConflictJson;
@@ -33,7 +34,11 @@ public final class ConflictPrinter {
 
     public static void printConflict(ConflictJson conflict) {
 
-        printLine("%s  lost at %s, detected %s".formatted(conflict.key(), conflict.lostAt(), conflict.detectedAt()));
+        printLine("%s  lost at %s, detected %s"
+                .formatted(
+                        Key.formatKey(conflict.key(), conflict.collection()),
+                        conflict.lostAt(),
+                        conflict.detectedAt()));
         printLine("  loser   " + Versions.formatVersion(conflict.loser().version()));
         printLine("    body  " + describeBody(conflict.loser()));
         printLine("  winner  " + describeWinner(conflict));

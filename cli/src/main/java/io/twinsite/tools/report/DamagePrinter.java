@@ -3,6 +3,7 @@ package io.twinsite.tools.report;
 import static io.twinsite.tools.terminal.Quantities.formatCount;
 import static java.util.Objects.requireNonNullElse;
 
+import io.twinsite.model.Key;
 import io.twinsite.protocol.http.ClusterStatus;
 import io.twinsite.protocol.http.LostDocumentJson;
 import io.twinsite.protocol.http.NodeIntegrity;
@@ -26,10 +27,14 @@ public final class DamagePrinter {
     /** Names the nodes that may still hold a copy of the lost document {@code key}. */
     public static void printSilentNodes(ClusterStatus status, String key) {
         streamLostDocuments(status.sites())
-                .filter(lost -> key.equals(lost.key()))
+                .filter(lost -> key.equals(formatKey(lost)))
                 .flatMap(lost -> lost.silentNodes().stream())
                 .distinct()
                 .forEach(node -> Terminal.printDiagnostic(node + " does not answer, and may hold an intact copy."));
+    }
+
+    private static String formatKey(LostDocumentJson lost) {
+        return Key.formatKey(requireNonNullElse(lost.key(), "(unknown key)"), lost.collection());
     }
 
     static void printDamage(List<SiteStatus> sites) {
@@ -40,7 +45,7 @@ public final class DamagePrinter {
             site.nodes().stream().filter(NodeStatus::reachable).forEach(node -> addNodeRow(table, node));
             streamLostDocuments(List.of(site))
                     .forEach(lost -> lostTable.addRow(
-                            requireNonNullElse(lost.key(), "(unknown key)"),
+                            formatKey(lost),
                             site.name() + "/" + lost.partition(),
                             lost.silentNodes().isEmpty() ? "none" : String.join(", ", lost.silentNodes())));
         }

@@ -2,6 +2,7 @@ package io.twinsite.tools.report;
 
 import static io.twinsite.tools.terminal.Terminal.printLine;
 
+import io.twinsite.model.Key;
 import io.twinsite.protocol.http.Explanation;
 import io.twinsite.protocol.http.Explanation.SiteView;
 import io.twinsite.protocol.http.MetadataJson;
@@ -18,7 +19,11 @@ public final class DocumentPrinter {
     }
 
     public static void printExplanation(Explanation explanation) {
-        printLine("%s (partition %d): %s".formatted(explanation.key(), explanation.partition(), explanation.summary()));
+        printLine("%s (partition %d): %s"
+                .formatted(
+                        Key.formatKey(explanation.key(), explanation.collection()),
+                        explanation.partition(),
+                        explanation.summary()));
         explanation.sites().forEach(DocumentPrinter::printSite);
         printLine("");
         String emptyText = explanation.notes().isEmpty() ? "none" : "unknown";

@@ -4,6 +4,7 @@ import static io.twinsite.tools.terminal.Quantities.formatCount;
 import static io.twinsite.tools.terminal.Quantities.formatMillis;
 import static io.twinsite.tools.terminal.Terminal.printLine;
 
+import io.twinsite.model.Key;
 import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.VerifyReport;
@@ -54,7 +55,8 @@ public final class Verification {
                     .formatted(report.differences().size(), formatCount(report.differenceCount())));
         }
         for (Difference difference : report.differences()) {
-            printLine("%s (partition %d)".formatted(difference.key(), difference.partition()));
+            printLine("%s (partition %d)"
+                    .formatted(Key.formatKey(difference.key(), difference.collection()), difference.partition()));
             difference
                     .replicas()
                     .forEach(replica -> printLine("  " + replica.node() + "  " + describeReplica(replica)));

@@ -1,6 +1,7 @@
 package io.twinsite.tools.scan;
 
-import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
+import io.twinsite.protocol.http.CollectionList;
 import io.twinsite.protocol.scan.PartitionPage;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +14,12 @@ public interface PageSource {
      *
      * @throws ExpiredCursorException if {@code cursor} is not from the partition's current history
      */
-    PartitionPage fetchPage(int partition, @Nullable String cursor, @Nullable Key keyPrefix);
+    PartitionPage fetchPage(int partition, @Nullable String cursor, @Nullable KeyPrefix keyPrefix);
 
     /** Returns whether {@link #fetchPage} would accept {@code cursor}. */
     boolean isCursorValid(int partition, String cursor);
+
+    /** Returns null for a site of release 0.3.0. */
+    @Nullable
+    CollectionList fetchCollections();
 }

@@ -2,9 +2,10 @@ package io.twinsite.tools.scan;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.CollectionList;
 import io.twinsite.protocol.http.PartitionList;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.scan.PartitionPage;
@@ -13,6 +14,7 @@ import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiException;
 import io.twinsite.tools.api.ApiRequest;
+import io.twinsite.tools.api.CollectionClient;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
@@ -56,10 +58,10 @@ public final class SitePages implements PageSource, AutoCloseable {
     }
 
     @Override
-    public PartitionPage fetchPage(int partition, @Nullable String cursor, @Nullable Key keyPrefix) {
+    public PartitionPage fetchPage(int partition, @Nullable String cursor, @Nullable KeyPrefix keyPrefix) {
         ApiRequest request = createRequest(partition, cursor);
         if (keyPrefix != null) {
-            request.setParameter("key_prefix", keyPrefix);
+            request.setParameters(ApiPaths.toParameters(keyPrefix));
         }
         return fetchUnlessExpired(partition, request).orElseThrow(() -> new ExpiredCursorException(partition));
     }
@@ -68,6 +70,18 @@ public final class SitePages implements PageSource, AutoCloseable {
     public boolean isCursorValid(int partition, String cursor) {
         return fetchUnlessExpired(partition, createRequest(partition, cursor).setParameter("limit", 1))
                 .isPresent();
+    }
+
+    @Override
+    public @Nullable CollectionList fetchCollections() {
+        try (var client = ApiClient.forSite(cluster, site)) {
+            return new CollectionClient(client).fetchCollections();
+        } catch (ApiException e) {
+            if (e.getCode() == ProblemCode.NOT_FOUND) {
+                return null;
+            }
+            throw e;
+        }
     }
 
     @Override

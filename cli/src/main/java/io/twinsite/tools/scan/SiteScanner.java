@@ -2,7 +2,7 @@ package io.twinsite.tools.scan;
 
 import static io.twinsite.tools.terminal.Quantities.formatCount;
 
-import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.protocol.scan.PartitionPage;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.terminal.ProgressBar;
@@ -47,7 +47,7 @@ public final class SiteScanner {
     }
 
     /** Starts a scan of the changes after {@code cursor}, or of every document if it is null. */
-    public PartitionScan startScan(int partition, @Nullable String cursor, @Nullable Key keyPrefix) {
+    public PartitionScan startScan(int partition, @Nullable String cursor, @Nullable KeyPrefix keyPrefix) {
         return new PartitionScan(source.fetchPage(partition, cursor, keyPrefix), nextCursor -> {
             PartitionPage page = source.fetchPage(partition, nextCursor, keyPrefix);
             positionsByPartition.put(partition, page.nextPosition());

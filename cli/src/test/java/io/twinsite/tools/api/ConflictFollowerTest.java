@@ -70,7 +70,7 @@ class ConflictFollowerTest {
     void asksOtherSiteOnceItsFirstNodeIsRemoved() throws IOException {
         try (var addedNode = new FakeNode(new ConflictFeedLine("east", 0, "7", null, null));
                 var westNode = new FakeNode(
-                        new SiteList("west", addedNode.createClusterFile().sites()))) {
+                        new SiteList("west", null, addedNode.createClusterFile().sites()))) {
             ClusterFile east;
             try (var removedNode = new FakeNode("")) {
                 east = removedNode.createClusterFile();

@@ -13,7 +13,8 @@ class ConflictQueriesTest {
     void waitsLongerForPageThanNodeDoes() {
         var endpoint = URI.create("http://localhost");
         try (var client = new ApiClient(List.of(endpoint), "", "", null)) {
-            ApiRequest request = new ConflictQueries(client, new ConflictFilter(null, null, null, null, null, true))
+            ApiRequest request = new ConflictQueries(
+                            client, new ConflictFilter(null, null, null, null, null, null, true))
                     .createListRequest();
 
             assertThat(request.toHttpRequest(endpoint, "").timeout().orElseThrow())

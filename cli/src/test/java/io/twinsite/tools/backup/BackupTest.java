@@ -9,6 +9,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.twinsite.files.ChecksummedFiles;
 import io.twinsite.files.Directories;
 import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.tools.ToolException;
@@ -156,7 +157,7 @@ class BackupTest {
         createBackup();
         Stream.of("key-10", "key-11", "key-20").forEach(key -> site.writeDocument(key, null));
         Stream.of("key-12", "key-13", "key-1000").forEach(key -> site.writeDocument(key, "1"));
-        BackupRestorer restorer = createRestorer(null, site, Key.of("key-1"));
+        BackupRestorer restorer = createRestorer(null, site, KeyPrefix.of("key-1"));
 
         RestoreReport plan = restorer.planRestore();
         Stream.of("key-11", "key-14").forEach(key -> site.writeDocument(key, "2"));
@@ -433,7 +434,7 @@ class BackupTest {
         return BackupSummary.inspectBackup(directory, id, /* verifiesChecksums= */ true);
     }
 
-    private BackupRestorer createRestorer(Integer id, FakeSite target, Key keyPrefix) throws IOException {
+    private BackupRestorer createRestorer(Integer id, FakeSite target, KeyPrefix keyPrefix) throws IOException {
         return new BackupRestorer(directory, id, new SiteScanner(target, 2), keyPrefix);
     }
 

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
+import io.twinsite.protocol.http.CollectionList;
 import io.twinsite.protocol.scan.PartitionPage;
 import io.twinsite.protocol.scan.ScanKey;
 import io.twinsite.protocol.scan.ScannedDocument;
@@ -85,7 +87,7 @@ final class FakeSite implements PageSource {
     }
 
     @Override
-    public synchronized PartitionPage fetchPage(int partition, String cursor, Key keyPrefix) {
+    public synchronized PartitionPage fetchPage(int partition, String cursor, KeyPrefix keyPrefix) {
         long[] fields = Stream.of(requireNonNullElse(cursor, "0,0,0").split(","))
                 .mapToLong(Long::parseLong)
                 .toArray();
@@ -131,5 +133,10 @@ final class FakeSite implements PageSource {
 
     private static ScanKey toScanKey(String key) {
         return new ScanKey(Math.floorMod(key.hashCode(), POSITION_COUNT), Key.of(key));
+    }
+
+    @Override
+    public CollectionList fetchCollections() {
+        return new CollectionList(List.of());
     }
 }

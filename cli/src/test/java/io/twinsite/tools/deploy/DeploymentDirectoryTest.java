@@ -90,7 +90,7 @@ class DeploymentDirectoryTest {
     @Test
     void keepsInitialLayoutWhenInventoryChangesLayout() {
         directory.generateFiles(
-                new Inventory(1024, 2, ReplicaLayout.DISJOINT, "data", null, Tuning.DEFAULTS, nodes), false);
+                new Inventory(null, 1024, 2, ReplicaLayout.DISJOINT, "data", null, Tuning.DEFAULTS, nodes), false);
 
         var config = NodeConfig.read(directory.getNodeConfigFile(FIRST_NODE));
 
@@ -113,6 +113,7 @@ class DeploymentDirectoryTest {
     }
 
     private void regenerateFiles(int partitionCount) {
-        directory.generateFiles(new Inventory(partitionCount, 2, null, "data", null, Tuning.DEFAULTS, nodes), false);
+        directory.generateFiles(
+                new Inventory(null, partitionCount, 2, null, "data", null, Tuning.DEFAULTS, nodes), false);
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
@@ -53,6 +54,13 @@ class RecordWriterTest {
     void roundTripsBodyBytes(String body) throws IOException {
         assertRoundTrip(Key.of("a\"\n\u00e4"), Content.ofRaw(Content.JSON_FLAGS, body.getBytes(ISO_8859_1)));
         assertRoundTrip(new Key(new byte[] {-1, 0}), Content.ofRaw(-1, body.getBytes(ISO_8859_1)));
+    }
+
+    @Test
+    void keepsCollectionAndExpiry() throws IOException {
+        assertRoundTrip(
+                Key.of(CollectionName.parse("fleet.pallets"), "a"),
+                Content.ofRaw(0, new byte[1]).withExpiry(1_800_000_000_000L));
     }
 
     @Test

@@ -52,6 +52,11 @@ public final class CollectionName implements Comparable<CollectionName> {
         return of(dotIndex < 0 ? DEFAULT_NAME : text.substring(0, dotIndex), text.substring(dotIndex + 1));
     }
 
+    /** The counterpart of {@link #formatUnlessDefault}. */
+    public static CollectionName parseOrDefault(@Nullable String text) {
+        return text == null ? DEFAULT : parse(text);
+    }
+
     /** Returns {@code value}, or throws {@link MalformedDataException} if no scope or collection can have that name. */
     public static String requireValidName(String parameter, String value) {
         if (!NAME_SYNTAX.matcher(value).matches()) {
@@ -82,6 +87,11 @@ public final class CollectionName implements Comparable<CollectionName> {
 
     public void writeTo(ByteWriter writer) {
         writer.writeBytes(encoding);
+    }
+
+    /** Returns the value of the {@code collection} member in JSON documents, which omit the default. */
+    public @Nullable String formatUnlessDefault() {
+        return isDefault() ? null : toString();
     }
 
     public String getScope() {

@@ -2,6 +2,7 @@ package io.twinsite.model;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A document's identity: its collection and a key of 1 to 250 bytes. Ordered by collection, then as unsigned bytes. */
 public final class Key implements Comparable<Key> {
@@ -58,9 +59,13 @@ public final class Key implements Comparable<Key> {
     /** The counterpart of {@link #readCollection}. Writes nothing for the default collection. */
     static void writeCollection(CollectionName collection, ByteWriter writer) {
         if (!collection.isDefault()) {
-            writer.writeByte(COLLECTION_MARKER);
-            collection.writeTo(writer);
+            writeMarkedCollection(collection, writer);
         }
+    }
+
+    static void writeMarkedCollection(CollectionName collection, ByteWriter writer) {
+        writer.writeByte(COLLECTION_MARKER);
+        collection.writeTo(writer);
     }
 
     public void writeTo(ByteWriter writer) {
@@ -75,14 +80,6 @@ public final class Key implements Comparable<Key> {
     /** Returns the key's bytes, which do not identify a document without {@link #getCollection}. */
     public byte[] getBytes() {
         return bytes;
-    }
-
-    /** Returns whether this key is in the collection of {@code prefix} and starts with its bytes. */
-    public boolean startsWith(Key prefix) {
-        int length = prefix.bytes.length;
-        return collection.equals(prefix.collection)
-                && bytes.length >= length
-                && Arrays.equals(bytes, 0, length, prefix.bytes, 0, length);
     }
 
     /** Returns the CRC32C of the bytes XOR the collection's hash, from which its position in a scan derives. */
@@ -123,6 +120,11 @@ public final class Key implements Comparable<Key> {
     /** Returns text for messages, which names any collection but the default. */
     @Override
     public String toString() {
-        return collection.isDefault() ? decodeText() : decodeText() + " (collection " + collection + ")";
+        return formatKey(decodeText(), collection.formatUnlessDefault());
+    }
+
+    /** Returns the {@link #toString} of a key that a JSON document names. */
+    public static String formatKey(String text, @Nullable String collectionText) {
+        return collectionText == null ? text : text + " (collection " + collectionText + ")";
     }
 }

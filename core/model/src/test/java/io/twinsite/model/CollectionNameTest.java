@@ -3,6 +3,7 @@ package io.twinsite.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,12 +42,26 @@ class CollectionNameTest {
     }
 
     @Test
+    void readsEmptyPrefixOfAnyCollection() {
+        for (var collection : List.of(CollectionName.DEFAULT, CollectionName.parse("pallets"))) {
+            var writer = new ByteWriter();
+            KeyPrefix.of(collection, "").writeTo(writer);
+
+            var prefix = KeyPrefix.readFrom(new ByteReader(writer.toByteArray()));
+
+            assertThat(prefix.matchesKey(Key.of(collection, "a"))).isTrue();
+            assertThat(prefix.matchesKey(Key.of(CollectionName.parse("other"), "a")))
+                    .isFalse();
+        }
+    }
+
+    @Test
     void distinguishesKeysButNotTheirPartitions() {
         var defaultKey = Key.of("pallet-7");
         var key = Key.of(CollectionName.parse("pallets"), "pallet-7");
 
         assertThat(key).isNotEqualTo(defaultKey).isGreaterThan(defaultKey);
-        assertThat(key.startsWith(defaultKey)).isFalse();
+        assertThat(KeyPrefix.of("pallet").matchesKey(key)).isFalse();
         assertThat(key.getScanHash()).isNotEqualTo(defaultKey.getScanHash());
         assertThat(key.getPartition(1024)).isEqualTo(defaultKey.getPartition(1024));
     }

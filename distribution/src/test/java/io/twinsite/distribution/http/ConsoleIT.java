@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.distribution.fixture.Conditions;
 import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.model.CollectionName;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictPage;
 import io.twinsite.protocol.http.LockResult;
 import io.twinsite.tools.api.ApiRequest;
+import io.twinsite.tools.api.CollectionClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +75,33 @@ class ConsoleIT {
         browser.submitInput("#conflict-filter [name=key]", shownKey);
 
         browser.waitForTexts("#conflict-list .key", shownKey);
+    }
+
+    @Test
+    void followsConflictToDocumentOfItsCollection() {
+        var collection = CollectionName.parse("fleet.pallets");
+        CLUSTER.putDocument("east", "twin", "0");
+        CLUSTER.getLink().cutLink();
+        for (String site : List.of("east", "west")) {
+            new CollectionClient(CLUSTER.getClient(site)).createIfAbsent(collection);
+            CLUSTER.getClient(site)
+                    .fetchBytes(ApiRequest.put(ApiPaths.DOCUMENT, "twin")
+                            .setCollection(collection)
+                            .setBody('"' + site + '"'));
+        }
+        CLUSTER.getLink().healLink();
+        CLUSTER.assertSitesIdentical();
+        openConsole("#conflicts");
+
+        browser.submitInput("[name=collection]", "fleet.pallets");
+        browser.waitForTexts("#conflict-list :is(.key, .collection)", "twin", "in fleet.pallets");
+        browser.findElement(By.cssSelector("#conflict-list a")).click();
+        browser.clickButton("Preview restore");
+        browser.waitForSubstring(".restore", "the restore replaces the winner");
+        browser.findElement(By.cssSelector(".properties a")).click();
+        browser.clickButton("Show body");
+
+        browser.waitForSubstring(".document-content", "\"west\"");
     }
 
     @Test

@@ -128,17 +128,17 @@ class ApplicationCompatibilityIT {
     void describesTheBucketAndRefusesOtherManagementCalls() {
         var buckets = connection.buckets();
         var users = connection.users();
-        var collections = connection.bucket(ClusterFile.BUCKET).collections();
-        BucketSettings settings = buckets.getBucket(ClusterFile.BUCKET);
-        assertThat(settings.name()).isEqualTo(ClusterFile.BUCKET);
+        var collections = connection.bucket(ClusterFile.DEFAULT_BUCKET).collections();
+        BucketSettings settings = buckets.getBucket(ClusterFile.DEFAULT_BUCKET);
+        assertThat(settings.name()).isEqualTo(ClusterFile.DEFAULT_BUCKET);
 
         List<Executable> calls = List.of(
                 () -> buckets.getBucket("other"),
                 buckets::getAllBuckets,
                 () -> buckets.createBucket(BucketSettings.create("other")),
                 () -> buckets.updateBucket(settings),
-                () -> buckets.flushBucket(ClusterFile.BUCKET),
-                () -> buckets.dropBucket(ClusterFile.BUCKET),
+                () -> buckets.flushBucket(ClusterFile.DEFAULT_BUCKET),
+                () -> buckets.dropBucket(ClusterFile.DEFAULT_BUCKET),
                 users::getAllUsers,
                 users::getAllGroups,
                 users::getRoles,
@@ -146,7 +146,6 @@ class ApplicationCompatibilityIT {
                 () -> users.upsertGroup(new Group("other")),
                 () -> users.dropUser("other"),
                 () -> users.changePassword("other"),
-                collections::getAllScopes,
                 () -> collections.createScope("other"),
                 () -> collections.createCollection("_default", "other"),
                 () -> collections.dropScope("other"));
@@ -156,11 +155,11 @@ class ApplicationCompatibilityIT {
     @Test
     @SuppressWarnings("deprecation") // Applications still call the view manager.
     void refusesManagementCallsOfOtherServicesWithoutTimeout() {
-        var bucket = connection.bucket(ClusterFile.BUCKET);
+        var bucket = connection.bucket(ClusterFile.DEFAULT_BUCKET);
 
         List<Executable> calls = List.of(
-                () -> connection.queryIndexes().getAllIndexes(ClusterFile.BUCKET),
-                () -> connection.queryIndexes().createPrimaryIndex(ClusterFile.BUCKET),
+                () -> connection.queryIndexes().getAllIndexes(ClusterFile.DEFAULT_BUCKET),
+                () -> connection.queryIndexes().createPrimaryIndex(ClusterFile.DEFAULT_BUCKET),
                 () -> east.queryIndexes().getAllIndexes(),
                 () -> connection.searchIndexes().getAllIndexes(),
                 () -> connection.analyticsIndexes().getAllDatasets(),
@@ -176,7 +175,8 @@ class ApplicationCompatibilityIT {
     private CouchbaseTemplate createTemplate() {
         var converter = new MappingCouchbaseConverter();
         converter.afterPropertiesSet();
-        return new CouchbaseTemplate(new SimpleCouchbaseClientFactory(connection, ClusterFile.BUCKET, null), converter);
+        return new CouchbaseTemplate(
+                new SimpleCouchbaseClientFactory(connection, ClusterFile.DEFAULT_BUCKET, null), converter);
     }
 
     private Pallet savePallet(CouchbaseTemplate template) {

@@ -37,7 +37,8 @@ class JavaSdkClusterMapIT {
                         "east",
                         user,
                         environment -> environment.scheduler(Schedulers.fromExecutorService(scheduler)))) {
-            Collection collection = connection.bucket(ClusterFile.BUCKET).defaultCollection();
+            Collection collection =
+                    connection.bucket(ClusterFile.DEFAULT_BUCKET).defaultCollection();
             CLUSTER.runTwinsite("node", "stop", "east-1").assertSuccess();
             collection.exists("key");
             // The SDK sends the health check of waitUntilReady to any manager, so a failed node must not be one.
@@ -77,7 +78,7 @@ class JavaSdkClusterMapIT {
     }
 
     private static List<Integer> getMappedKvPorts(Collection collection) {
-        return collection.core().clusterConfig().bucketTopology(ClusterFile.BUCKET).bucket().nodes().stream()
+        return collection.core().clusterConfig().bucketTopology(ClusterFile.DEFAULT_BUCKET).bucket().nodes().stream()
                 .map(node -> node.ports().get(ServiceType.KV))
                 .toList();
     }

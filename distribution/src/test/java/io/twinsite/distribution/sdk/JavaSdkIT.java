@@ -9,11 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.couchbase.client.core.error.AmbiguousTimeoutException;
 import com.couchbase.client.core.error.CasMismatchException;
 import com.couchbase.client.core.error.DocumentExistsException;
 import com.couchbase.client.core.error.DocumentNotFoundException;
 import com.couchbase.client.core.error.DocumentNotLockedException;
-import com.couchbase.client.core.error.FeatureNotAvailableException;
 import com.couchbase.client.core.error.ValueTooLargeException;
 import com.couchbase.client.core.msg.kv.DurabilityLevel;
 import com.couchbase.client.java.Collection;
@@ -112,7 +112,7 @@ class JavaSdkIT {
     void refusesUnsupportedFeaturesWithoutEffect() {
         long cas = east.upsert(key, 1).cas();
         var user = CLUSTER.getLocalCluster().getCredentials().getUser(Role.APPLICATION);
-        var bucket = SDK.getConnection("east", user).bucket(ClusterFile.BUCKET);
+        var bucket = SDK.getConnection("east", user).bucket(ClusterFile.DEFAULT_BUCKET);
 
         assertThatThrownBy(() -> east.upsert(key, 0, upsertOptions().expiry(Duration.ofHours(1))))
                 .hasMessageContaining("does not support expiry");
@@ -120,9 +120,9 @@ class JavaSdkIT {
         assertThatThrownBy(() -> east.binary().append(key, new byte[1])).hasMessageContaining("Twinsite supports get");
         assertThatThrownBy(() -> east.getAndLock(key, LOCK_DURATION.plusSeconds(1)))
                 .hasMessageContaining("lock_millis=30000");
-        assertThrows(
-                FeatureNotAvailableException.class,
-                () -> bucket.collection("other").upsert(key, 0));
+        assertThatThrownBy(() -> bucket.collection("other")
+                        .upsert(key, 0, upsertOptions().timeout(Duration.ofSeconds(1))))
+                .isInstanceOf(AmbiguousTimeoutException.class);
 
         assertThat(east.get(key).cas()).isEqualTo(cas);
     }

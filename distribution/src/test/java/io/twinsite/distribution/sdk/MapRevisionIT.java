@@ -90,6 +90,6 @@ class MapRevisionIT {
     }
 
     private static TopologyRevision getRevision(Collection collection) {
-        return collection.core().clusterConfig().bucketTopologyRevision(ClusterFile.BUCKET);
+        return collection.core().clusterConfig().bucketTopologyRevision(ClusterFile.DEFAULT_BUCKET);
     }
 }

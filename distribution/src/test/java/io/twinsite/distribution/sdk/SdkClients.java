@@ -40,7 +40,7 @@ final class SdkClients implements AfterAllCallback {
 
     Collection getCollection(String site, Role role) {
         var user = cluster.getLocalCluster().getCredentials().getUser(role);
-        var bucket = getConnection(site, user).bucket(ClusterFile.BUCKET);
+        var bucket = getConnection(site, user).bucket(ClusterFile.DEFAULT_BUCKET);
         bucket.waitUntilReady(Conditions.TIMEOUT);
         return bucket.defaultCollection();
     }

@@ -61,8 +61,9 @@ class TlsIT {
     @Test
     void rejectsInvalidPassword() {
         var user = new Credentials.User(Role.ADMIN.getName(), "invalid-password", Role.ADMIN);
-        Collection collection =
-                SDK.getConnection("east", user).bucket(ClusterFile.BUCKET).defaultCollection();
+        Collection collection = SDK.getConnection("east", user)
+                .bucket(ClusterFile.DEFAULT_BUCKET)
+                .defaultCollection();
         var options = GetOptions.getOptions().timeout(Duration.ofSeconds(1));
 
         Conditions.waitUntilAsserted(() -> assertThatThrownBy(() -> collection.get("pallet-1", options))

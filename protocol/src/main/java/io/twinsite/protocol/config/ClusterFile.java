@@ -23,7 +23,7 @@ public record ClusterFile(
         List<SiteEntry> sites) {
 
     public static final String FILE_NAME = "cluster.json";
-    public static final String BUCKET = "shipments";
+    public static final String DEFAULT_BUCKET = "shipments";
 
     public record SiteEntry(String name, int id, String connectionString, List<NodeEntry> nodes) {
         private static final int SEED_NODE_COUNT = 3;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The configuration file of one node. Relative paths in the file are resolved against its directory.
  *
  * @param clusterId identifies the pair of sites; nodes refuse peers and data directories of another cluster
+ * @param bucket the name under which the SDKs open the documents, or null for the default
  * @param listenHost local address that all three ports bind to
  * @param shardCount this node's event loops, or {@link #AUTOMATIC_SHARD_COUNT}
  * @param initialReplicaLayout the layout of the first placement; null for a cluster that release 0.1.x created
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeConfig(
         NodeName name,
         String clusterId,
+        @Nullable String bucket,
         Path dataDirectory,
         String listenHost,
         int partitionCount,
@@ -55,6 +57,11 @@ public record NodeConfig(
             Tuning.DEFAULTS);
 
     public NodeConfig {
+        if (bucket != null && !bucket.matches("[\\w%-][\\w.%-]{0,99}")) {
+            throw new IllegalArgumentException(
+                    "bucket must be 1 to 100 letters, digits, '_', '-', '%' or, after the first, '.': bucket="
+                            + bucket);
+        }
         Validation.requireInRange("partition_count", partitionCount, 1, MAX_PARTITION_COUNT);
         // The Couchbase Java SDK maps a key to its partition with a bit mask.
         if (Integer.bitCount(partitionCount) != 1) {
@@ -75,6 +82,7 @@ public record NodeConfig(
         return new NodeConfig(
                 name,
                 clusterId,
+                bucket,
                 dataDirectory,
                 listenHost,
                 partitionCount,
@@ -86,6 +94,10 @@ public record NodeConfig(
                 tls,
                 faultInjection,
                 tuning);
+    }
+
+    public String getBucket() {
+        return requireNonNullElse(bucket, ClusterFile.DEFAULT_BUCKET);
     }
 
     public ReplicaLayout getInitialReplicaLayout() {

@@ -2,14 +2,16 @@ package io.twinsite.protocol.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinsite.model.KeyPrefix;
 import java.net.URLEncoder;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
-/** The path templates of the HTTP API. Every error response is a {@link Problem}. */
+/** The path templates of the HTTP API. Those with a key take {@code ?collection=}. Every error response is a {@link Problem}. */
 public final class ApiPaths {
     /** GET returns the raw body; PUT and DELETE return a {@link WriteResult}. */
     public static final String DOCUMENT = "/v1/documents/{key}";
@@ -29,7 +31,10 @@ public final class ApiPaths {
     /** PUT replaces the body, the flags and the user attributes in one write; returns a {@link WriteResult}. */
     public static final String CONTENT = DOCUMENT + "/content";
 
-    /** GET {@code ?cursor=&key_prefix=&limit=} returns a {@link io.twinsite.protocol.scan.PartitionPage}. */
+    /** GET returns a {@link CollectionList}; POST takes one, creates what is missing, and returns the whole list. */
+    public static final String COLLECTIONS = "/v1/collections";
+
+    /** GET {@code ?cursor=&collection=&key_prefix=&limit=} returns a {@link io.twinsite.protocol.scan.PartitionPage}. */
     public static final String PARTITION_SCAN = "/v1/partitions/{partition}/scan";
 
     /** GET returns an {@link Explanation}. */
@@ -146,6 +151,18 @@ public final class ApiPaths {
     public static String formatPath(String template, String... values) {
         Iterator<String> remainingValues = List.of(values).iterator();
         return PLACEHOLDER.matcher(template).replaceAll(_ -> encodeComponent(remainingValues.next()));
+    }
+
+    /** Returns the parameters {@code collection} and {@code key_prefix}, without one that the other implies. */
+    public static Map<String, String> toParameters(KeyPrefix prefix) {
+        var parameters = new TreeMap<String, String>();
+        if (prefix.bytes().length > 0) {
+            parameters.put("key_prefix", prefix.decodeText());
+        }
+        if (parameters.isEmpty() || !prefix.collection().isDefault()) {
+            parameters.put("collection", prefix.collection().toString());
+        }
+        return parameters;
     }
 
     /** Returns {@code path} followed by the query string of {@code parameters}. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One line of the change feed.
  *
  * @param cursor is opaque, and resumes {@code partition} after this change
+ * @param collection null for the default collection
  * @param keyBase64 the exact key, unless it is UTF-8
  * @param expired whether a {@code DELETE} is an expiry, which keeps the version of the put
  * @param coalesced whether the line stands for changes that are no longer retained: writes, imports or both
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record ChangeJson(
         int partition,
         String cursor,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String collection,
         String key,
 
         @JsonProperty("key_base64") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable

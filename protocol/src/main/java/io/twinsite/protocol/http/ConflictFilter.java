@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The query parameters that select conflict records. A null component matches every record.
  *
+ * @param collection if null, {@code key} and {@code keyPrefix} refer to the default collection
  * @param origin the site that accepted the losing write
  * @param since inclusive bound on the detection time: an RFC 3339 time, or an age such as {@code 15m}
  * @param until exclusive bound, in the same formats
  * @param allSites whether to query the other site's log as well
  */
 public record ConflictFilter(
+        @Nullable String collection,
         @Nullable String key,
         @Nullable String keyPrefix,
         @Nullable String origin,
@@ -23,6 +25,7 @@ public record ConflictFilter(
     /** Returns a mutable map for {@link ApiPaths#appendQuery}. */
     public Map<String, String> toParameters() {
         var parameters = new LinkedHashMap<String, String>();
+        parameters.put("collection", collection);
         parameters.put("key", key);
         parameters.put("key_prefix", keyPrefix);
         parameters.put("origin", origin);

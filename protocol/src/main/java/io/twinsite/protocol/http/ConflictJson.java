@@ -12,12 +12,20 @@ import org.jspecify.annotations.Nullable;
  * The record of a losing write.
  *
  * @param id an opaque, URL-safe encoding of the key and the loser's version
+ * @param collection null for the default collection
  * @param lostAt the site that holds the record
  * @param detectedAt an RFC 3339 time
  * @param reason {@code other_site}, {@code lock_holder}, {@code not_applicable} or {@code recovery}
  */
 public record ConflictJson(
-        String id, String key, String lostAt, String detectedAt, String reason, Loser loser, Winner winner) {
+        String id,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String collection,
+        String key,
+        String lostAt,
+        String detectedAt,
+        String reason,
+        Loser loser,
+        Winner winner) {
     /**
      * The losing write.
      *
@@ -34,6 +42,9 @@ public record ConflictJson(
             boolean bodyDiscarded,
             boolean bodyPending,
             long flags,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String expiresAt,
 
             @JsonDeserialize(contentUsing = AttributeValueDeserializer.class)
             Map<String, JsonNode> attributes,
@@ -53,6 +64,9 @@ public record ConflictJson(
             @Nullable Boolean deleted,
             @JsonProperty("body_base64") @Nullable String bodyBase64,
             @Nullable Long flags,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String expiresAt,
 
             @JsonDeserialize(contentUsing = AttributeValueDeserializer.class) @Nullable
             Map<String, JsonNode> attributes) {

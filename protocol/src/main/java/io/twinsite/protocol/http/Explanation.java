@@ -1,5 +1,6 @@
 package io.twinsite.protocol.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param notes what is missing from this explanation
  */
 public record Explanation(
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String collection,
         String key,
         int partition,
         String summary,

@@ -1,5 +1,6 @@
 package io.twinsite.protocol.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param silentNodes the nodes that do not answer the repair, and may hold a copy
  */
 public record LostDocumentJson(
-        int partition, @Nullable String key, @Nullable String keyBase64, List<String> silentNodes) {
+        int partition,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String collection,
+        @Nullable String key,
+        @Nullable String keyBase64,
+        List<String> silentNodes) {
     public static final int MAX_LISTED_COUNT = 100;
 }

@@ -6,6 +6,7 @@ public enum ProblemCode {
     UNAUTHENTICATED(401),
     FORBIDDEN(403),
     NOT_FOUND(404),
+    UNKNOWN_COLLECTION(404),
     METHOD_NOT_ALLOWED(405),
     REQUEST_TIMEOUT(408),
     /** The deferred write lost to the lock holder's write and is in the conflict log. */

@@ -1,5 +1,6 @@
 package io.twinsite.protocol.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record SalvagedWriteJson(
         int formatVersion,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String collection,
         String key,
         String keyBase64,
         VersionJson version,
         boolean deleted,
         @Nullable String bodyBase64,
         long flags,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt,
         Map<String, JsonNode> attributes) {
     public static final int FORMAT_VERSION = 1;
 }

@@ -1,5 +1,6 @@
 package io.twinsite.protocol.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,13 @@ public record VerifyReport(
     }
 
     /** A key on which the replicas disagree. */
-    public record Difference(String key, int partition, List<ReplicaView> replicas) {}
+    public record Difference(
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String collection,
+
+            String key,
+            int partition,
+            List<ReplicaView> replicas) {}
 
     /** What one node holds for a differing key. The nullable components are null if it holds nothing. */
     public record ReplicaView(

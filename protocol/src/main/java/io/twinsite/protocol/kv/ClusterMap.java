@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.MapRevision;
-import io.twinsite.protocol.config.ClusterFile;
 import java.io.IOException;
 import java.util.List;
 
@@ -62,14 +61,15 @@ public record ClusterMap(
     }
 
     /** Returns the JSON for a connection that has selected the bucket. It lists no followers, which serve no reads. */
-    public byte[] encodeBucketConfig() {
-        ObjectNode root = createGlobalConfig().put("name", ClusterFile.BUCKET).put("nodeLocator", "vbucket");
+    public byte[] encodeBucketConfig(String bucket) {
+        ObjectNode root = createGlobalConfig().put("name", bucket).put("nodeLocator", "vbucket");
         var legacyNodes = root.putArray("nodes");
         nodes.forEach(_ -> legacyNodes.addObject());
         root.putArray("bucketCapabilities")
                 .add("durableWrite")
                 .add("xattr")
                 .add("cccp")
+                .add("collections")
                 .add("nodesExt");
         var rows = root.putObject("vBucketServerMap").put("numReplicas", 0).putArray("vBucketMap");
         for (int leaderIndex : leaderIndexes) {

@@ -21,6 +21,8 @@ public final class KvFeature {
     public static final int FRAMED_REQUESTS = 0x10;
     public static final int SYNCHRONOUS_REPLICATION = 0x11;
 
+    /** Each document's key starts with the ID of its collection, in unsigned LEB128. The default collection's is 0. */
+    public static final int COLLECTIONS = 0x12;
     /** Without it, the Java SDK refuses to send a virtual attribute that it does not know. */
     public static final int VIRTUAL_ATTRIBUTES = 0x15;
 

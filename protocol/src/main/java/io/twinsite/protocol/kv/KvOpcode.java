@@ -50,6 +50,11 @@ public final class KvOpcode {
     /** The value is a list of {@link PathSpec}s. The response has an index (1 byte) and a result for each counter. */
     public static final int MUTATE_IN = 0xd1;
 
+    /** The response's value lists the scopes and collections in JSON. */
+    public static final int GET_COLLECTION_MANIFEST = 0xba;
+    /** The value is {@code SCOPE.COLLECTION}. Response extras: the manifest's revision (8 bytes), the ID (4 bytes). */
+    public static final int GET_COLLECTION_ID = 0xbb;
+
     public static final int GET_ERROR_MAP = 0xfe;
 
     /** The opcode of a {@link KvMagic#SERVER_PUSH}. Extras: epoch (8 bytes), revision (8 bytes). */

@@ -29,6 +29,10 @@ public final class KvStatus {
     /** The request had no effect and may be retried. */
     public static final int TEMPORARY_FAILURE = 0x86;
 
+    /** The request had no effect. A client looks up the collection's ID again. */
+    public static final int UNKNOWN_COLLECTION = 0x88;
+
+    public static final int UNKNOWN_SCOPE = 0x8c;
     /** The request may or may not have taken effect. */
     public static final int AMBIGUOUS = 0xa3;
 

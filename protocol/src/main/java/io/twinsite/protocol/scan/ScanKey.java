@@ -3,6 +3,7 @@ package io.twinsite.protocol.scan;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import org.jspecify.annotations.Nullable;
 
 /** A key with its 32-bit scan position. The natural order is that of a scan, and is the same in every cluster. */
@@ -17,8 +18,8 @@ public record ScanKey(long position, Key key) implements Comparable<ScanKey> {
     }
 
     /** Returns whether {@code key} starts with {@code prefix}; a null prefix matches every key. */
-    public static boolean hasPrefix(Key key, @Nullable Key prefix) {
-        return prefix == null || key.startsWith(prefix);
+    public static boolean hasPrefix(Key key, @Nullable KeyPrefix prefix) {
+        return prefix == null || prefix.matchesKey(key);
     }
 
     @Override

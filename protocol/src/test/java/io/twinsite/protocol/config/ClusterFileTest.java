@@ -11,7 +11,7 @@ class ClusterFileTest {
     private static final ClusterFile CLUSTER = new ClusterFile(
             "user",
             "password",
-            ClusterFile.BUCKET,
+            ClusterFile.DEFAULT_BUCKET,
             null,
             Sites.NAMES.stream().map(ClusterFileTest::createSite).toList());
 

@@ -41,7 +41,9 @@ import java.util.stream.Stream;
 
 /** The endpoints that list, export and purge conflict records. */
 final class ConflictRoutes {
-    private static final String[] FILTER_PARAMETERS = {"key", "key_prefix", "origin", "since", "until", "scope"};
+    private static final String[] FILTER_PARAMETERS = {
+        Parameters.COLLECTION, "key", "key_prefix", "origin", "since", "until", "scope"
+    };
 
     /** Covers the age of clock samples, and the commit of a record after its detection. */
     private static final long UNTIL_MARGIN_MILLIS = 1000;
@@ -231,7 +233,7 @@ final class ConflictRoutes {
         Function<String, Long> timeParser = text -> TimeBound.parse(text).toEpochMillis(nowMillis);
         var filter = new ConflictFilter(
                 parameters.findKey("key").orElse(null),
-                parameters.findKey("key_prefix").orElse(null),
+                parameters.findKeyPrefix().orElse(null),
                 parameters.findValue("origin", Site::fromName).orElse(null),
                 parameters.findValue("since", timeParser).orElse(0L),
                 parameters.findValue("until", timeParser).orElse(Long.MAX_VALUE));

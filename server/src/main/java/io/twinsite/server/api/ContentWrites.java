@@ -9,6 +9,8 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
+import io.twinsite.protocol.http.ExpiryTimes;
+import io.twinsite.server.http.ApiException;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,10 @@ final class ContentWrites {
 
     /** Returns an update that needs no condition. */
     static Update createReplacement(Content content) {
+        if (content.hasExpiry()) {
+            throw ApiException.ofInvalidRequest(
+                    "expiry is not supported: expires_at=" + ExpiryTimes.formatTime(content));
+        }
         if (content.userAttributes().equals(Attributes.EMPTY)) {
             return new Update.Put(content.flags(), content.body());
         }

@@ -79,7 +79,13 @@ final class ExplainRoutes {
                 .toList();
         List<SiteView> sites = List.copyOf(views.values());
         return ApiResponse.ofJson(new Explanation(
-                key.toString(), router.getPartition(key), summarizeSites(sites), sites, conflicts, notes));
+                key.getCollection().formatUnlessDefault(),
+                key.decodeText(),
+                router.getPartition(key),
+                summarizeSites(sites),
+                sites,
+                conflicts,
+                notes));
     }
 
     private static SiteView toSiteView(DocumentGateway.KeyState state) {

@@ -1,6 +1,7 @@
 package io.twinsite.server.api;
 
 import io.twinsite.model.Site;
+import io.twinsite.server.collection.CollectionCatalog;
 import io.twinsite.server.conflict.ConflictLog;
 import io.twinsite.server.feed.ChangeFeedRoutes;
 import io.twinsite.server.gateway.Gateways;
@@ -26,15 +27,16 @@ public final class HttpApi {
 
     /** Registers the API's procedures with the node's RPC, and returns the initializer of its HTTP port. */
     public static HttpChannelInitializer createChannelInitializer(
-            NodeServices services, Gateways gateways, MembershipService membership) {
+            NodeServices services, Gateways gateways, CollectionCatalog catalog, MembershipService membership) {
         return new HttpChannelInitializer(
-                createRoutes(services, gateways, membership),
+                createRoutes(services, gateways, catalog, membership),
                 services.authenticator(),
                 services.createClientPortTls(),
                 HttpLimits.createDefault());
     }
 
-    static List<Route> createRoutes(NodeServices services, Gateways gateways, MembershipService membership) {
+    static List<Route> createRoutes(
+            NodeServices services, Gateways gateways, CollectionCatalog catalog, MembershipService membership) {
         Site site = services.self().site();
         var router = gateways.router();
         var replicas = gateways.replicas();
@@ -45,10 +47,13 @@ public final class HttpApi {
         var health = new HealthCollector(services);
 
         var routes = new ArrayList<Route>();
-        routes.addAll(new DocumentRoutes(documents).getRoutes());
-        routes.addAll(new ContentRoutes(documents).getRoutes());
+        var collections = new CollectionRoutes(catalog);
+        routes.addAll(collections.getRoutes());
+        routes.addAll(new SdkBucketRoutes(services, catalog).getRoutes());
+        routes.addAll(collections.requireCollection(new DocumentRoutes(documents).getRoutes()));
+        routes.addAll(collections.requireCollection(new ContentRoutes(documents).getRoutes()));
         routes.addAll(new ScanRoutes(services, router, replicas, documents).getRoutes());
-        routes.addAll(new VerdictRoutes(gateways.verdicts()).getRoutes());
+        routes.addAll(collections.requireCollection(new VerdictRoutes(gateways.verdicts()).getRoutes()));
         routes.addAll(new ExplainRoutes(router, documents, conflictLog).getRoutes());
         routes.addAll(new LossRoutes(services, router, replicas).getRoutes());
         routes.addAll(new ConflictRoutes(

@@ -13,6 +13,7 @@ import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ConflictJson;
+import io.twinsite.protocol.http.ExpiryTimes;
 import io.twinsite.protocol.http.MetadataJson;
 import io.twinsite.protocol.http.VectorJson;
 import io.twinsite.protocol.http.VersionJson;
@@ -49,6 +50,7 @@ public final class JsonViews {
                 bodyState == ConflictRecord.BodyState.DISCARDED,
                 bodyState == ConflictRecord.BodyState.PENDING,
                 Integer.toUnsignedLong(content.flags()),
+                ExpiryTimes.formatTime(content),
                 ApiJson.toSingleLineAttributeValues(content.userAttributes()),
                 bodyState == ConflictRecord.BodyState.NOT_EVALUATED
                         ? JsonNodeFactory.instance.rawValueNode(new RawValue(new String(content.body(), UTF_8)))
@@ -56,7 +58,8 @@ public final class JsonViews {
         var winner = toWinnerJson(conflict.winnerVersion(), conflict.winnerVector(), conflict.winnerContent());
         return new ConflictJson(
                 ConflictId.fromRecord(conflict).toString(),
-                conflict.key().toString(),
+                conflict.key().getCollection().formatUnlessDefault(),
+                conflict.key().decodeText(),
                 conflict.lostAt().getName(),
                 formatTime(conflict.detectedMillis()),
                 conflict.reason().name().toLowerCase(Locale.ROOT),
@@ -73,7 +76,7 @@ public final class JsonViews {
             case UNAVAILABLE -> ConflictJson.BodyState.UNAVAILABLE;
         };
         if (bodyState != ConflictJson.BodyState.PRESENT) {
-            return new ConflictJson.Winner(versionJson, vectorJson, bodyState, null, null, null, null);
+            return new ConflictJson.Winner(versionJson, vectorJson, bodyState, null, null, null, null, null);
         }
         Content content = winner.content();
         return new ConflictJson.Winner(
@@ -83,6 +86,7 @@ public final class JsonViews {
                 winner.state() == WinnerContent.State.DELETED,
                 Base64.getEncoder().encodeToString(content.body()),
                 Integer.toUnsignedLong(content.flags()),
+                ExpiryTimes.formatTime(content),
                 ApiJson.toSingleLineAttributeValues(content.userAttributes()));
     }
 

@@ -22,6 +22,7 @@ record SiteListRoutes(NodeServices services) {
     private ApiResponse listSites() {
         return ApiResponse.ofJson(new SiteList(
                 services.self().site().getName(),
+                services.config().getBucket(),
                 Arrays.stream(Site.values()).map(this::describeSite).toList()));
     }
 

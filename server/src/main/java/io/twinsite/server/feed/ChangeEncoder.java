@@ -3,6 +3,7 @@ package io.twinsite.server.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.Site;
@@ -11,6 +12,7 @@ import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
 import io.twinsite.partition.api.ChangeRun;
 import io.twinsite.protocol.http.ApiJson;
+import io.twinsite.server.collection.CollectionManifest;
 import io.twinsite.storage.changes.ChangeView;
 import java.util.Arrays;
 import java.util.Base64;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ChangeEncoder {
     private static final byte[] PARTITION = encodeText("{\"partition\":");
     private static final byte[] CURSOR = encodeText(",\"cursor\":\"");
+    private static final byte[] COLLECTION = encodeText("\",\"collection\":\"");
     private static final byte[] KEY = encodeText("\",\"key\":");
     private static final byte[] PUT = encodeKind("\"put\"");
     private static final byte[] DELETE = encodeKind("\"delete\"");
@@ -36,7 +39,7 @@ final class ChangeEncoder {
     private static final int MAX_DIGIT_COUNT = 20;
 
     /** A key's byte takes up to six when it is escaped, and less than two in base64. */
-    private static final int MAX_LINE_BYTES = 8 * Limits.MAX_KEY_BYTES + 512;
+    private static final int MAX_LINE_BYTES = 8 * Limits.MAX_KEY_BYTES + CollectionName.MAX_TEXT_LENGTH + 512;
 
     private final Set<Change.Kind> kinds;
     private final ChangeView view = new ChangeView();
@@ -67,7 +70,7 @@ final class ChangeEncoder {
             setCursorSuffix(run.start());
             for (int index = 0; remainingCount > 0 && view.readNext(); index++) {
                 Change.Kind kind = run.getKind(index, view);
-                if (!kinds.contains(kind)) {
+                if (!isSelected(kind)) {
                     continue;
                 }
                 if (--remainingCount == 0) {
@@ -88,7 +91,7 @@ final class ChangeEncoder {
         for (ChangeRun run : page.runs()) {
             view.wrap(run.records());
             for (int index = 0; view.readNext(); index++) {
-                lineCount += kinds.contains(run.getKind(index, view)) ? 1 : 0;
+                lineCount += isSelected(run.getKind(index, view)) ? 1 : 0;
             }
         }
         return lineCount;
@@ -97,6 +100,7 @@ final class ChangeEncoder {
     private void writeLineWithoutVersion(
             ByteBuf output, int partition, ChangeCursor cursor, @Nullable Key key, String kind) {
         startLine(partition, cursor);
+        startKey(key == null ? CollectionName.DEFAULT : key.getCollection());
         if (key == null) {
             appendBytes(encodeText("null"));
         } else {
@@ -124,13 +128,32 @@ final class ChangeEncoder {
         appendNumber(partition);
         line[lineBytes++] = '.';
         appendNumber(sequence);
-        for (int index = 0; index < cursorSuffix.length(); index++) {
-            line[lineBytes++] = (byte) cursorSuffix.charAt(index);
+        appendAscii(cursorSuffix);
+    }
+
+    private boolean isSelected(Change.Kind kind) {
+        return kinds.contains(kind) && !view.getCollection().equals(CollectionManifest.SYSTEM_COLLECTION);
+    }
+
+    /** A name is ASCII that needs no escaping. */
+    private void startKey(CollectionName collection) {
+        if (!collection.isDefault()) {
+            appendBytes(COLLECTION);
+            appendAscii(collection.getScope());
+            line[lineBytes++] = '.';
+            appendAscii(collection.getName());
         }
         appendBytes(KEY);
     }
 
+    private void appendAscii(CharSequence text) {
+        for (int index = 0; index < text.length(); index++) {
+            line[lineBytes++] = (byte) text.charAt(index);
+        }
+    }
+
     private void appendChange(Change.Kind kind, boolean isCoalesced) {
+        startKey(view.getCollection());
         appendKey(view.readKeyBytes(), view.getKeyLength());
         appendBytes(
                 switch (kind) {

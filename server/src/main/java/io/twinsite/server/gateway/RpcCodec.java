@@ -18,6 +18,7 @@ import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -59,6 +60,7 @@ final class RpcCodec {
     private static ObjectMapper createMapper() {
         var module = new SimpleModule();
         addBinaryType(module, Key.class, Key::writeTo, Key::readFrom);
+        addBinaryType(module, KeyPrefix.class, KeyPrefix::writeTo, KeyPrefix::readFrom);
         addBinaryType(module, Version.class, Version::writeTo, Version::readFrom);
         addBinaryType(module, Document.class, Document::writeTo, Document::readFrom);
         addBinaryType(module, ConflictRecord.class, ConflictRecord::writeTo, ConflictRecord::readFrom);

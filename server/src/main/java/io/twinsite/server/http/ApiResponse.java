@@ -87,7 +87,7 @@ public record ApiResponse(
         };
     }
 
-    ApiResponse awaitFinalResponse() {
+    public ApiResponse awaitFinalResponse() {
         try {
             return continuation == null ? this : continuation.get();
         } catch (RuntimeException exception) {

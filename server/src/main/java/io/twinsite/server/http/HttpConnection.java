@@ -231,6 +231,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     respondOnThread(request, response::awaitFinalResponse);
                 }
             });
+        } else if (response.continuation() != null) {
+            respondOnThread(request, response::awaitFinalResponse);
         } else {
             writeWholeBody(request, response);
         }

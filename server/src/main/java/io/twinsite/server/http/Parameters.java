@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.protocol.config.Durations;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
@@ -16,6 +18,8 @@ import java.util.function.Function;
 
 /** A request's path and query parameters. A value that does not parse ends the request with status 400. */
 public final class Parameters {
+    public static final String COLLECTION = "collection";
+
     // Each char is one percent-decoded byte, so keys need not be UTF-8.
     private final Map<String, String> bytesByName = new HashMap<>();
 
@@ -58,9 +62,22 @@ public final class Parameters {
                 .orElseThrow(() -> ApiException.ofInvalidRequest("parameter is required: name=" + name));
     }
 
+    public CollectionName getCollection() {
+        return findValue(COLLECTION, CollectionName::parse).orElse(CollectionName.DEFAULT);
+    }
+
+    /** Returns the selection by the parameters {@code collection} and {@code key_prefix}, unless both are absent. */
+    public Optional<KeyPrefix> findKeyPrefix() {
+        return findKey("key_prefix")
+                .map(Key::getBytes)
+                .or(() -> findValue(COLLECTION, _ -> new byte[0]))
+                .map(bytes -> new KeyPrefix(getCollection(), bytes));
+    }
+
+    /** The key is in the collection that the request names. */
     public Optional<Key> findKey(String name) {
         return Optional.ofNullable(bytesByName.get(name))
-                .map(value -> parseValue(name, value, bytes -> new Key(bytes.getBytes(ISO_8859_1))));
+                .map(value -> parseValue(name, value, bytes -> new Key(getCollection(), bytes.getBytes(ISO_8859_1))));
     }
 
     /** Returns the path parameter {@code key}. */

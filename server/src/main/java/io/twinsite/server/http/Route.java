@@ -3,6 +3,7 @@ package io.twinsite.server.http;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.server.security.Permission;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,18 +30,33 @@ public record Route(
         ApiResponse handleRequest(ApiRequest request);
     }
 
+    /** Every route with a key in its path accepts that key's collection. */
     public Route(
             HttpMethod method,
             String pathTemplate,
             @Nullable Permission permission,
             Handler handler,
             String... queryParameters) {
-        this(method, pathTemplate, permission, handler, List.of(queryParameters), DEFAULT_MAX_BODY_BYTES, true);
+        this(
+                method,
+                pathTemplate,
+                permission,
+                handler,
+                Stream.concat(
+                                Stream.of(queryParameters),
+                                Stream.of(Parameters.COLLECTION).filter(_ -> pathTemplate.contains("{key}")))
+                        .toList(),
+                DEFAULT_MAX_BODY_BYTES,
+                true);
     }
 
     /** Returns whether the body may hold documents, which must not reach a log. Only those need a higher limit. */
     boolean takesDocuments() {
         return maxBodyBytes > DEFAULT_MAX_BODY_BYTES;
+    }
+
+    public Route withHandler(Handler newHandler) {
+        return new Route(method, pathTemplate, permission, newHandler, queryParameters, maxBodyBytes, isBlocking);
     }
 
     public Route withMaxBodyBytes(int newMaxBodyBytes) {

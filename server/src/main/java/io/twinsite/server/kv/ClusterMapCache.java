@@ -47,7 +47,7 @@ final class ClusterMapCache {
                     failoverCount,
                     map.revision(),
                     map.encodeGlobalConfig(),
-                    map.encodeBucketConfig());
+                    map.encodeBucketConfig(backend.getBucket()));
             cachedMap = encoded;
         }
         return encoded;

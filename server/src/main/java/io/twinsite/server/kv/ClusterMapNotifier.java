@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.channel.Channel;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.MapRevision;
-import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvMagic;
@@ -95,7 +94,7 @@ final class ClusterMapNotifier {
                 .putLong(revision.epoch())
                 .putLong(revision.counter())
                 .array();
-        byte[] bucket = session.isBucketSelected() ? ClusterFile.BUCKET.getBytes(UTF_8) : NO_BYTES;
+        byte[] bucket = session.isBucketSelected() ? session.getBucket().getBytes(UTF_8) : NO_BYTES;
         int datatype = map.length == 0 ? KvFrame.DATATYPE_RAW : KvFrame.DATATYPE_JSON;
         writer.sendFrame(new KvFrame(
                 KvMagic.SERVER_PUSH,

@@ -6,6 +6,7 @@ import io.twinsite.model.MapRevision;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.scheduler.MemoryBudget;
+import io.twinsite.server.collection.ManifestSource;
 import io.twinsite.shard.admission.RequestBatch;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -13,6 +14,10 @@ import java.util.function.LongSupplier;
 
 /** What the KV port needs from its node. Thread-safe. */
 interface KvBackend {
+    String getBucket();
+
+    ManifestSource getManifests();
+
     int getPartitionCount();
 
     /** Partition {@code p} belongs to shard {@code p % shardCount}. */

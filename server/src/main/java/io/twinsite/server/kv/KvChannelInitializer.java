@@ -7,6 +7,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.server.buffer.BufferBudget;
+import io.twinsite.server.collection.ManifestSource;
 import io.twinsite.server.gateway.VerdictGateway;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Authenticator;
@@ -39,9 +40,12 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
 
     /** Creates the initializer of a node whose shards run on {@code shardLoops}, in shard order. */
     public KvChannelInitializer(
-            NodeServices services, VerdictGateway verdicts, List<? extends EventExecutor> shardLoops) {
+            NodeServices services,
+            VerdictGateway verdicts,
+            ManifestSource manifests,
+            List<? extends EventExecutor> shardLoops) {
         this(
-                new NodeBackend(services, verdicts, shardLoops),
+                new NodeBackend(services, verdicts, manifests, shardLoops),
                 services.authenticator(),
                 services.createClientPortTls(),
                 KvLimits.createDefaultBudget());
@@ -79,7 +83,13 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
             channel.pipeline().addLast(TlsHandshakes.createHandler(tlsContext, channel));
         }
         var connection = new KvConnection(
-                channel, new KvSession(authenticator, tlsContext != null), backend, maps, loop, budget, permit);
+                channel,
+                new KvSession(authenticator, tlsContext != null, backend.getBucket()),
+                backend,
+                maps,
+                loop,
+                budget,
+                permit);
         channel.pipeline().addLast(connection);
         connections.add(connection);
         var broadcaster = loop.broadcaster();

@@ -18,6 +18,7 @@ import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.security.ConnectionLimiter;
+import io.twinsite.server.security.Permission;
 import io.twinsite.server.security.Principal;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,6 +42,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     private final ResponseWriter writer;
     private final ClusterMapNotifier notifier;
     private final RequestDispatcher dispatcher;
+    private final KeyDecoder keyDecoder;
     private final SmallWriteDecoder smallWriteDecoder;
     private final KvFrameParser parser = new KvFrameParser(this);
     private final StallDetector handshakeDetector = new StallDetector();
@@ -66,7 +68,8 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
         writer = new ResponseWriter(channel, account, loop.flusher());
         notifier = new ClusterMapNotifier(channel, session, maps, writer);
         dispatcher = new RequestDispatcher(backend, channel, account, writer, notifier, session, loop);
-        smallWriteDecoder = new SmallWriteDecoder(dispatcher, backend.getPartitionCount());
+        keyDecoder = new KeyDecoder(session, backend.getManifests());
+        smallWriteDecoder = new SmallWriteDecoder(dispatcher, keyDecoder, backend.getPartitionCount());
     }
 
     boolean hasUnsentResponses() {
@@ -215,6 +218,10 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     private void routeFrame(KvFrame frame, ReplyFactory reply) {
         if (RequestDecoder.isDocumentCommand(frame.opcode())) {
             handleDocumentCommand(frame, reply);
+        } else if (CollectionCommands.isCollectionCommand(frame.opcode())) {
+            RequestDecoder.requirePermission(session.requirePrincipal(), Permission.READ);
+            session.requireBucket();
+            dispatcher.dispatchCollectionCommand(frame, reply);
         } else if (frame.opcode() == KvOpcode.GET_CLUSTER_CONFIG) {
             session.requirePrincipal();
             writer.sendFrame(notifier.answerMapRequest(frame, reply));
@@ -234,7 +241,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
             writer.sendFrame(notifier.createRedirect(reply));
             return;
         }
-        RequestDecoder.Command command = RequestDecoder.decodeCommand(frame, principal);
+        RequestDecoder.Command command = RequestDecoder.decodeCommand(frame, principal, keyDecoder);
         dispatcher.dispatchRequest(frame, command.request(), command.lookup());
     }
 

@@ -3,7 +3,6 @@ package io.twinsite.server.kv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinsite.model.MalformedDataException;
-import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvOpcode;
@@ -31,6 +30,7 @@ final class KvSession {
             KvFeature.UNORDERED_EXECUTION,
             KvFeature.FRAMED_REQUESTS,
             KvFeature.SYNCHRONOUS_REPLICATION,
+            KvFeature.COLLECTIONS,
             KvFeature.VIRTUAL_ATTRIBUTES,
             KvFeature.KNOWN_REVISION,
             KvFeature.REVISION_PUSH,
@@ -38,15 +38,17 @@ final class KvSession {
 
     private final Authenticator authenticator;
     private final boolean tls;
+    private final String bucket;
     private final BitSet features = new BitSet();
     private @Nullable ScramServer scramExchange;
     private @Nullable Principal principal;
     private boolean bucketSelected;
     private ResponseOptions responseOptions = ResponseOptions.DEFAULTS;
 
-    KvSession(Authenticator authenticator, boolean tls) {
+    KvSession(Authenticator authenticator, boolean tls, String bucket) {
         this.authenticator = authenticator;
         this.tls = tls;
+        this.bucket = bucket;
     }
 
     KvFrame answerCommand(KvFrame request, ReplyFactory reply) {
@@ -93,6 +95,10 @@ final class KvSession {
         principal = null;
     }
 
+    String getBucket() {
+        return bucket;
+    }
+
     boolean isBucketSelected() {
         return bucketSelected;
     }
@@ -106,7 +112,7 @@ final class KvSession {
 
     void requireBucket() {
         if (!bucketSelected) {
-            throw new RefusedException(KvStatus.NO_BUCKET, "no bucket is selected: expected=" + ClusterFile.BUCKET);
+            throw new RefusedException(KvStatus.NO_BUCKET, "no bucket is selected: expected=" + bucket);
         }
     }
 
@@ -179,10 +185,10 @@ final class KvSession {
     private void selectBucket(String name) {
         requirePrincipal();
         bucketSelected = false;
-        if (!name.equals(ClusterFile.BUCKET)) {
+        // The SDKs take NOT_FOUND for a bucket that this node has yet to open, and keep retrying.
+        if (!name.equals(bucket)) {
             throw new RefusedException(
-                    KvStatus.NOT_FOUND,
-                    "bucket does not exist: bucket=%s, expected=%s".formatted(name, ClusterFile.BUCKET));
+                    KvStatus.NO_ACCESS, "bucket does not exist: bucket=%s, expected=%s".formatted(name, bucket));
         }
         // A client that matches responses by position would attribute them to the wrong requests.
         if (!hasFeature(KvFeature.UNORDERED_EXECUTION)) {

@@ -8,6 +8,7 @@ import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.scheduler.MemoryBudget;
+import io.twinsite.server.collection.ManifestSource;
 import io.twinsite.server.gateway.VerdictGateway;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.node.NodeServices;
@@ -27,6 +28,7 @@ import java.util.function.LongSupplier;
 record NodeBackend(
         NodeServices services,
         VerdictGateway verdicts,
+        ManifestSource manifests,
         List<? extends EventExecutor> shardLoops,
         Semaphore verdictPermits)
         implements KvBackend {
@@ -38,8 +40,22 @@ record NodeBackend(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_LOOKUP_THREAD),
             Thread.ofPlatform().name("lookup-", 0).daemon().factory());
 
-    NodeBackend(NodeServices services, VerdictGateway verdicts, List<? extends EventExecutor> shardLoops) {
-        this(services, verdicts, shardLoops, new Semaphore(MAX_VERDICT_QUERY_COUNT));
+    NodeBackend(
+            NodeServices services,
+            VerdictGateway verdicts,
+            ManifestSource manifests,
+            List<? extends EventExecutor> shardLoops) {
+        this(services, verdicts, manifests, shardLoops, new Semaphore(MAX_VERDICT_QUERY_COUNT));
+    }
+
+    @Override
+    public String getBucket() {
+        return services.config().getBucket();
+    }
+
+    @Override
+    public ManifestSource getManifests() {
+        return manifests;
     }
 
     @Override

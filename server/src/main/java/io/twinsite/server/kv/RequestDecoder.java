@@ -40,18 +40,24 @@ final class RequestDecoder {
     }
 
     /** Decodes a document command, or throws {@link RefusedException} or {@link MalformedDataException}. */
-    static Command decodeCommand(KvFrame frame, Principal principal) {
+    static Command decodeCommand(KvFrame frame, Principal principal, KeyDecoder keyDecoder) {
         Permission permission = getPermission(frame.opcode());
-        if (permission != null && !principal.hasPermission(permission)) {
-            throw new RefusedException(KvStatus.NO_ACCESS, principal.describeDenial(permission));
+        if (permission != null) {
+            requirePermission(principal, permission);
         }
         validateOptions(frame);
-        var key = new Key(frame.key());
+        Key key = keyDecoder.decodeKey(frame.key());
         if (frame.opcode() == KvOpcode.LOOKUP_IN) {
             var lookup = PathLookup.decodeLookup(frame);
             return new Command(new Request.Get(key, lookup.includesBody()), lookup);
         }
         return new Command(decodeRequest(frame, key, principal), null);
+    }
+
+    static void requirePermission(Principal principal, Permission permission) {
+        if (!principal.hasPermission(permission)) {
+            throw new RefusedException(KvStatus.NO_ACCESS, principal.describeDenial(permission));
+        }
     }
 
     static void requireNoExpiry(int expiry) {

@@ -120,6 +120,12 @@ final class RequestDispatcher {
         getOpenBatch(partition).addRequest(request, call);
     }
 
+    void dispatchCollectionCommand(KvFrame frame, ReplyFactory reply) {
+        Supplier<CompletableFuture<KvFrame>> read =
+                CollectionCommands.decodeCommand(frame, reply, backend.getManifests());
+        sendWhenComplete(reply, KvCall.PENDING_BYTES, read);
+    }
+
     /** Runs on the shard's thread. */
     void completeCall(KvCall call, Response response) {
         try {

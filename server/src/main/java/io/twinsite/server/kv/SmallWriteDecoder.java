@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.partition.api.AttributePath;
@@ -28,6 +29,7 @@ final class SmallWriteDecoder {
     private static final int MAX_IMPORT_BYTES = 1024;
 
     private final RequestDispatcher dispatcher;
+    private final KeyDecoder keyDecoder;
     private final int partitionCount;
 
     /** The name in the latest import, which the next one most likely repeats. */
@@ -35,8 +37,9 @@ final class SmallWriteDecoder {
 
     private byte[] attributeNameBytes = {};
 
-    SmallWriteDecoder(RequestDispatcher dispatcher, int partitionCount) {
+    SmallWriteDecoder(RequestDispatcher dispatcher, KeyDecoder keyDecoder, int partitionCount) {
         this.dispatcher = dispatcher;
+        this.keyDecoder = keyDecoder;
         this.partitionCount = partitionCount;
     }
 
@@ -94,13 +97,17 @@ final class SmallWriteDecoder {
     }
 
     /** Returns null unless the key is valid and belongs to {@code partition}. */
-    private @Nullable Key readKey(ByteBuf input, int index, int length, int partition) {
-        if (length == 0 || length > Limits.MAX_KEY_BYTES) {
+    private @Nullable Key readKey(ByteBuf input, int index, int fieldBytes, int partition) {
+        int idBytes = keyDecoder.countIdBytes(input, index, fieldBytes);
+        int length = fieldBytes - idBytes;
+        CollectionName collection =
+                idBytes == KeyDecoder.MALFORMED ? null : keyDecoder.findCollection(input, index, idBytes);
+        if (collection == null || length == 0 || length > Limits.MAX_KEY_BYTES) {
             return null;
         }
         byte[] bytes = new byte[length];
-        input.getBytes(index, bytes);
-        var key = new Key(bytes);
+        input.getBytes(index + idBytes, bytes);
+        var key = new Key(collection, bytes);
         return key.getPartition(partitionCount) == partition ? key : null;
     }
 

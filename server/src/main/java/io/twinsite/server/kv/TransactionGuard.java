@@ -22,7 +22,7 @@ final class TransactionGuard {
             // Both edit fields. A restore of such a document writes whole attributes.
             if (spec.isAttribute()
                     && (spec.path().startsWith("attempts.") || spec.path().startsWith("records."))
-                    && key.toString().startsWith("_txn:")) {
+                    && key.decodeText().startsWith("_txn:")) {
                 throw createRefusal();
             }
         }

@@ -6,6 +6,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.protocol.http.ApiJson;
+import io.twinsite.protocol.http.ExpiryTimes;
 import io.twinsite.protocol.http.SalvagedWriteJson;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.recovery.salvage.SalvageStore;
@@ -300,12 +301,14 @@ public final class SalvageDirectory implements SalvageStore {
         Content content = write.content();
         return new SalvagedWriteJson(
                 SalvagedWriteJson.FORMAT_VERSION,
-                write.key().toString(),
+                write.key().getCollection().formatUnlessDefault(),
+                write.key().decodeText(),
                 Base64.getEncoder().encodeToString(write.key().getBytes()),
                 VersionJson.fromVersion(write.version()),
                 write.kind().isTombstone(),
                 write.kind() == Mutation.Kind.PUT ? Base64.getEncoder().encodeToString(content.body()) : null,
                 Integer.toUnsignedLong(content.flags()),
+                ExpiryTimes.formatTime(content),
                 ApiJson.toSingleLineAttributeValues(content.userAttributes()));
     }
 }

@@ -3,6 +3,7 @@ package io.twinsite.server.scan;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.partition.api.ScanPage;
@@ -10,6 +11,7 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.scan.PartitionPage;
 import io.twinsite.protocol.scan.ScanKey;
 import io.twinsite.protocol.scan.ScannedDocument;
+import io.twinsite.server.collection.CollectionManifest;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.gateway.DocumentGateway;
 import io.twinsite.server.gateway.LocalReplicas;
@@ -51,7 +53,7 @@ final class PageScanner {
             Key barrierKey,
             String cursorPrefix,
             ChangeCursor cursor,
-            @Nullable Key keyPrefix,
+            @Nullable KeyPrefix keyPrefix,
             int limit) {}
 
     /** {@code page} is null if the cursor has expired. */
@@ -138,12 +140,21 @@ final class PageScanner {
 
     private boolean isSelected(Document document) {
         return document.metadata().changeSequence() > query.cursor().sequence()
+                && !isManifest(document.key())
                 && ScanKey.hasPrefix(document.key(), query.keyPrefix());
+    }
+
+    /** A backup lists the collections instead, so that a restore can only add to them. */
+    private static boolean isManifest(Key key) {
+        return key.getCollection().equals(CollectionManifest.SYSTEM_COLLECTION);
     }
 
     private void addDocuments(ScanPage page) {
         scannedCount += page.documents().size() + page.lostRecords().size();
         for (Document document : page.documents()) {
+            if (isManifest(document.key())) {
+                continue;
+            }
             DocumentMetadata metadata = document.metadata();
             var scanned = new ScannedDocument(
                     new ScanKey(ScanOrder.getPosition(document.key()), document.key()),
@@ -159,7 +170,8 @@ final class PageScanner {
         }
         page.lostRecords().stream()
                 .map(lost -> Optional.ofNullable(lost.key()))
-                .filter(key -> key.isEmpty() || ScanKey.hasPrefix(key.get(), query.keyPrefix()))
+                .filter(key ->
+                        key.isEmpty() || (!isManifest(key.get()) && ScanKey.hasPrefix(key.get(), query.keyPrefix())))
                 .forEach(lostDocuments::add);
     }
 }

@@ -58,6 +58,7 @@ public final class ScanRoutes {
                 Permission.READ,
                 this::scanPartition,
                 "cursor",
+                Parameters.COLLECTION,
                 "key_prefix",
                 "limit"));
     }
@@ -76,7 +77,7 @@ public final class ScanRoutes {
                 findKeyInPartition(partition),
                 cursor.substring(0, prefixLength),
                 Parameters.parseValue("cursor", cursor.substring(prefixLength), ChangeCursor::parse),
-                parameters.findKey("key_prefix").orElse(null),
+                parameters.findKeyPrefix().orElse(null),
                 parameters.getPositiveInt("limit", MAX_SCANNED_COUNT, MAX_SCANNED_COUNT));
         byte[] page;
         try (var reservation = budget.openReservation(ReadBudget.DEFAULT_TIMEOUT)) {

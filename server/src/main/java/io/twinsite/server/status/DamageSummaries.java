@@ -82,7 +82,8 @@ final class DamageSummaries {
                 records.stream().map(LostDocument::key).filter(Objects::nonNull).findFirst();
         return new LostDocumentJson(
                 records.getFirst().partition(),
-                key.map(Key::toString).orElse(null),
+                key.map(name -> name.getCollection().formatUnlessDefault()).orElse(null),
+                key.map(Key::decodeText).orElse(null),
                 key.map(name -> Base64.getEncoder().encodeToString(name.getBytes()))
                         .orElse(null),
                 records.stream()

@@ -33,9 +33,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** The status, metrics, liveness and readiness endpoints. */
 public final class StatusRoutes {
-    // The Couchbase Java SDK's waitUntilReady polls this path.
-    private static final String SDK_BUCKET_PATH = "/pools/default/buckets/shipments";
-
     private final NodeServices services;
     private final StatusCollector collector;
     private final HealthCollector health;
@@ -72,12 +69,7 @@ public final class StatusRoutes {
                         null,
                         readiness::checkReadiness,
                         ReadinessCheck.MAX_INBOUND_LAG,
-                        ReadinessCheck.STARTUP_ONLY),
-                new Route(
-                        HttpMethod.GET,
-                        SDK_BUCKET_PATH,
-                        Permission.READ,
-                        _ -> ApiResponse.ofJson(SdkBucketSettings.createJson(services))));
+                        ReadinessCheck.STARTUP_ONLY));
     }
 
     private ApiResponse getStatus(ApiRequest request) {

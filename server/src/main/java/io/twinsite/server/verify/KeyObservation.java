@@ -66,7 +66,8 @@ record KeyObservation(Key key, SortedMap<NodeId, KeySample> samplesByNode) {
                                     state.deleted(),
                                     HexFormat.of().toHexDigits(state.digest())));
         });
-        return new VerifyReport.Difference(key.toString(), partition, views);
+        return new VerifyReport.Difference(
+                key.getCollection().formatUnlessDefault(), key.decodeText(), partition, views);
     }
 
     // Samples are not simultaneous, so a target's checkpoint may be beyond the sequence sampled at the source.

@@ -12,6 +12,7 @@ import io.twinsite.protocol.http.ChangeJson;
 import io.twinsite.protocol.http.ClockAcceptance;
 import io.twinsite.protocol.http.ClockOffset;
 import io.twinsite.protocol.http.ClusterStatus;
+import io.twinsite.protocol.http.CollectionList;
 import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.protocol.http.ConflictFeedLine;
 import io.twinsite.protocol.http.ConflictPage;
@@ -27,6 +28,7 @@ import io.twinsite.protocol.http.StopCheck;
 import io.twinsite.protocol.http.VerdictResult;
 import io.twinsite.protocol.http.VerifyReport;
 import io.twinsite.protocol.http.WriteResult;
+import io.twinsite.server.collection.CollectionCatalog;
 import io.twinsite.server.gateway.Gateways;
 import io.twinsite.server.membership.MembershipService;
 import io.twinsite.server.node.NodeServices;
@@ -77,8 +79,12 @@ class OpenApiTest {
                 }));
 
         NodeServices services = createIdleServices();
+        var gateways = Gateways.createGateways(services);
         assertThat(HttpApi.createRoutes(
-                        services, Gateways.createGateways(services), new MembershipService(services, List.of())))
+                        services,
+                        gateways,
+                        new CollectionCatalog(services, gateways),
+                        new MembershipService(services, List.of())))
                 .map(route -> new Operation(
                         toLowerCase(route.method()),
                         route.pathTemplate(),
@@ -94,6 +100,7 @@ class OpenApiTest {
                 ClockAcceptance.class,
                 ClockOffset.class,
                 ClusterStatus.class,
+                CollectionList.class,
                 ConflictExportLine.class,
                 ConflictFeedLine.class,
                 ConflictPage.class,

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ChangeEncoderTest {
     private static final List<Key> KEYS = List.of(
+            Key.of(CollectionName.of("s".repeat(251), "c".repeat(251)), "\0".repeat(250)),
             Key.of("pallet-7"),
             Key.of("\177"),
             Key.of("\"\\/\n\0\177"),
@@ -53,7 +54,7 @@ class ChangeEncoderTest {
                 var writer = new ChangeWriter();
                 writer.writeChange(
                         storedKind,
-                        CollectionName.DEFAULT,
+                        key.getCollection(),
                         key.getBytes(),
                         0,
                         key.getBytes().length,
@@ -67,7 +68,8 @@ class ChangeEncoderTest {
                 var expected = new ChangeJson(
                         1023,
                         "1023." + cursor,
-                        key.toString(),
+                        key.getCollection().formatUnlessDefault(),
+                        key.decodeText(),
                         key.equals(KEYS.getLast()) ? "Yf8=" : null,
                         kind,
                         storedKind == ChangeView.EXPIRE,

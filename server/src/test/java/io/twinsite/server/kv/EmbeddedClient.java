@@ -63,7 +63,7 @@ final class EmbeddedClient {
         var scram = new ScramClient(role.getName(), CREDENTIALS.getUser(role).password());
         KvFrame challenge = callServer(KvOpcode.SASL_AUTH, ScramKeys.MECHANISM, scram.createFirstMessage());
         callServer(KvOpcode.SASL_STEP, ScramKeys.MECHANISM, scram.createFinalMessage(challenge.value()));
-        assertThat(callServer(KvOpcode.SELECT_BUCKET, ClusterFile.BUCKET, NO_BYTES)
+        assertThat(callServer(KvOpcode.SELECT_BUCKET, ClusterFile.DEFAULT_BUCKET, NO_BYTES)
                         .partitionOrStatus())
                 .isEqualTo(KvStatus.SUCCESS);
         callServer(KvOpcode.GET_CLUSTER_CONFIG, "", NO_BYTES);

@@ -7,8 +7,11 @@ import io.twinsite.model.MapRevision;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Verdict;
+import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.scheduler.MemoryBudget;
+import io.twinsite.server.collection.CollectionManifest;
+import io.twinsite.server.collection.ManifestSource;
 import io.twinsite.shard.admission.RequestBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +21,10 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Records requests, which the test then answers in any order. */
-final class FakeBackend implements KvBackend {
+final class FakeBackend implements KvBackend, ManifestSource {
+    CollectionManifest siteManifest = CollectionManifest.EMPTY;
+    private CollectionManifest cachedManifest = CollectionManifest.EMPTY;
+
     final List<Request> requests = new ArrayList<>();
     final List<Runnable> lookupTasks = new ArrayList<>();
     final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
@@ -113,5 +119,26 @@ final class FakeBackend implements KvBackend {
     @Override
     public void addMapListener(Runnable listener) {
         listeners.add(listener);
+    }
+
+    @Override
+    public String getBucket() {
+        return ClusterFile.DEFAULT_BUCKET;
+    }
+
+    @Override
+    public ManifestSource getManifests() {
+        return this;
+    }
+
+    @Override
+    public CollectionManifest getCachedManifest() {
+        return cachedManifest;
+    }
+
+    @Override
+    public CompletableFuture<CollectionManifest> refreshManifest() {
+        cachedManifest = siteManifest;
+        return CompletableFuture.completedFuture(siteManifest);
     }
 }

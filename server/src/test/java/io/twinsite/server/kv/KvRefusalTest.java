@@ -36,7 +36,10 @@ class KvRefusalTest {
     @ParameterizedTest
     @ValueSource(ints = {KvOpcode.GET, KvOpcode.MUTATE_IN, KvOpcode.GET_CLUSTER_CONFIG, KvOpcode.SELECT_BUCKET})
     void refusesUnauthenticatedCommand(int opcode) {
-        assertError(client.callServer(opcode, ClusterFile.BUCKET, NO_BYTES), KvStatus.NO_ACCESS, "not authenticated");
+        assertError(
+                client.callServer(opcode, ClusterFile.DEFAULT_BUCKET, NO_BYTES),
+                KvStatus.NO_ACCESS,
+                "not authenticated");
     }
 
     @Test
@@ -58,7 +61,7 @@ class KvRefusalTest {
     void refusesUnknownBucket() {
         client.performHandshake(Role.ADMIN);
 
-        assertError(client.callServer(KvOpcode.SELECT_BUCKET, "orders", NO_BYTES), KvStatus.NOT_FOUND, "bucket=orders");
+        assertError(client.callServer(KvOpcode.SELECT_BUCKET, "orders", NO_BYTES), KvStatus.NO_ACCESS, "bucket=orders");
         assertError(client.callServer(client.createGet()), KvStatus.NO_BUCKET, "expected=shipments");
     }
 
@@ -67,7 +70,7 @@ class KvRefusalTest {
         client.performHandshake(Role.ADMIN).callServer(KvOpcode.HELLO, "", NO_BYTES);
 
         assertError(
-                client.callServer(KvOpcode.SELECT_BUCKET, ClusterFile.BUCKET, NO_BYTES),
+                client.callServer(KvOpcode.SELECT_BUCKET, ClusterFile.DEFAULT_BUCKET, NO_BYTES),
                 KvStatus.NOT_SUPPORTED,
                 "feature=0x0e");
     }

@@ -38,8 +38,9 @@ class NodeBackendTest {
                 .replaceMembers(Stream.of("east-1", "east-2", "east-3")
                         .map(name -> new Member(NodeName.parse(name), name, 1, 2, 3, name, null, true))
                         .toList());
-        byte[] config =
-                new NodeBackend(services, null, List.of()).createClusterMap().encodeBucketConfig();
+        byte[] config = new NodeBackend(services, null, null, List.of())
+                .createClusterMap()
+                .encodeBucketConfig("shipments");
         return ClusterMap.parseJson(config).nodes().stream()
                 .map(ClusterMap.Node::host)
                 .toList();

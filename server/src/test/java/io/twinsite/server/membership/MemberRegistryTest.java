@@ -92,6 +92,7 @@ class MemberRegistryTest {
         return new NodeConfig(
                 NodeName.parse("east-6"),
                 clusterId,
+                /* bucket= */ null,
                 directory,
                 "localhost",
                 16,

@@ -89,6 +89,7 @@ class DirectoryMigrationTest {
         var config = new NodeConfig(
                 self.name(),
                 "test",
+                /* bucket= */ null,
                 root,
                 self.host(),
                 1,

@@ -28,6 +28,7 @@ public final class IdleServices {
         var config = new NodeConfig(
                 member.name(),
                 "test",
+                /* bucket= */ null,
                 Path.of("unused"),
                 member.host(),
                 1,

@@ -1,6 +1,7 @@
 package io.twinsite.partition.api;
 
 import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Selects the conflict records detected in {@code [sinceMillis, untilMillis)} that match every non-null component. */
 public record ConflictFilter(
         @Nullable Key key,
-        @Nullable Key keyPrefix,
+        @Nullable KeyPrefix keyPrefix,
         @Nullable Site origin,
         long sinceMillis,
         long untilMillis) {
@@ -20,7 +21,7 @@ public record ConflictFilter(
 
     public boolean matchesConflict(Key documentKey, Version loserVersion, long detectedMillis) {
         return (key == null || key.equals(documentKey))
-                && (keyPrefix == null || documentKey.startsWith(keyPrefix))
+                && (keyPrefix == null || keyPrefix.matchesKey(documentKey))
                 && (origin == null || origin == loserVersion.site())
                 && detectedMillis >= sinceMillis
                 && detectedMillis < untilMillis;

@@ -4,6 +4,7 @@ import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.CollectionName;
 import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.model.Version;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -20,14 +21,19 @@ public final class ConflictKeys {
 
     /** Returns a conflict's ID, which sorts by document key and then by the loser's version. */
     public static byte[] encodeId(Key key, Version loserVersion) {
-        var writer = writeKey(key, true);
+        var writer = writeKey(key);
         loserVersion.writeTo(writer);
         return writer.toByteArray();
     }
 
-    /** Returns the common prefix of the IDs of {@code key} or, unless {@code isWholeKey}, of all keys that start with it. */
-    static byte[] encodeIdPrefix(Key key, boolean isWholeKey) {
-        return writeKey(key, isWholeKey).toByteArray();
+    /** Returns the common prefix of the IDs of {@code key}. */
+    static byte[] encodeIdPrefix(Key key) {
+        return writeKey(key).toByteArray();
+    }
+
+    /** Returns the common prefix of the IDs of all keys that match {@code prefix}, and perhaps of others. */
+    static byte[] encodeIdPrefix(KeyPrefix prefix) {
+        return writePrefix(prefix.collection(), prefix.bytes()).toByteArray();
     }
 
     static byte[] encodeTimeKey(long detectedMillis, byte[] id) {
@@ -84,23 +90,27 @@ public final class ConflictKeys {
     }
 
     // A zero byte is written as 00 FF and the terminator as 00 00, so a key sorts before its extensions.
-    private static ByteWriter writeKey(Key key, boolean isTerminated) {
+    private static ByteWriter writeKey(Key key) {
+        var writer = writePrefix(key.getCollection(), key.getBytes());
+        writer.writeByte(0);
+        writer.writeByte(0);
+        return writer;
+    }
+
+    private static ByteWriter writePrefix(CollectionName collection, byte[] keyBytes) {
         var writer = new ByteWriter();
-        if (!key.getCollection().isDefault()) {
+        if (!collection.isDefault()) {
             writer.writeByte(0);
             writer.writeByte(COLLECTION_MARKER);
-            key.getCollection().writeTo(writer);
+            collection.writeTo(writer);
         }
-        for (byte keyByte : key.getBytes()) {
+        for (byte keyByte : keyBytes) {
             writer.writeByte(keyByte);
             if (keyByte == 0) {
                 writer.writeByte(ZERO_ESCAPE);
             }
         }
-        if (isTerminated) {
-            writer.writeByte(0);
-            writer.writeByte(0);
-        }
+
         return writer;
     }
 }

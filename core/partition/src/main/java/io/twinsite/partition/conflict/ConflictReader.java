@@ -157,14 +157,17 @@ public final class ConflictReader {
     }
 
     private static ScanRange selectRange(ConflictFilter filter) {
-        var key = filter.key() != null ? filter.key() : filter.keyPrefix();
-        if (key == null) {
+        byte[] prefix;
+        if (filter.key() != null) {
+            prefix = ConflictKeys.encodeIdPrefix(filter.key());
+        } else if (filter.keyPrefix() != null) {
+            prefix = ConflictKeys.encodeIdPrefix(filter.keyPrefix());
+        } else {
             return new ScanRange(
                     Table.CONFLICTS_BY_TIME,
                     ConflictKeys.encodeTimePrefix(filter.sinceMillis()),
                     ConflictKeys.encodeTimePrefix(filter.untilMillis()));
         }
-        byte[] prefix = ConflictKeys.encodeIdPrefix(key, filter.key() != null);
         return new ScanRange(Table.CONFLICTS, prefix, ConflictKeys.getPrefixEnd(prefix));
     }
 }

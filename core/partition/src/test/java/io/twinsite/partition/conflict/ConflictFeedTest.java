@@ -3,6 +3,7 @@ package io.twinsite.partition.conflict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.model.Site;
 import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.api.ChangeCursor;
@@ -40,7 +41,7 @@ class ConflictFeedTest {
         addConflicts("a", "purged-2", "purged-3", "b", "purged-4");
 
         west.getPartition()
-                .purgeConflicts(new ConflictFilter(null, Key.of("purged"), null, 0, Long.MAX_VALUE), new Reply());
+                .purgeConflicts(new ConflictFilter(null, KeyPrefix.of("purged"), null, 0, Long.MAX_VALUE), new Reply());
         west.runUntilIdle();
 
         assertThat(readFeed()).containsExactly("a", "PURGE", "b", "PURGE");

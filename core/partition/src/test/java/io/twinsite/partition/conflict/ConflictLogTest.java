@@ -3,6 +3,7 @@ package io.twinsite.partition.conflict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
+import io.twinsite.model.KeyPrefix;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.Condition;
@@ -49,7 +50,7 @@ class ConflictLogTest {
     @Test
     void pagesByKeyAndPrefixInKeyOrder() {
         assertThat(listKeys(ConflictFilter.ofKey(Key.of("a")))).containsExactly("a", "a");
-        assertThat(listKeys(new ConflictFilter(null, Key.of("a"), null, 0, Long.MAX_VALUE)))
+        assertThat(listKeys(new ConflictFilter(null, KeyPrefix.of("a"), null, 0, Long.MAX_VALUE)))
                 .containsExactly("a", "a", "a\0", "ab");
     }
 
@@ -64,7 +65,7 @@ class ConflictLogTest {
     @Test
     void purgesOnlyKeysWithPrefixThatEndsInZeroByte() {
         west.getPartition()
-                .purgeConflicts(new ConflictFilter(null, Key.of("a\0"), null, 0, Long.MAX_VALUE), new Reply());
+                .purgeConflicts(new ConflictFilter(null, KeyPrefix.of("a\0"), null, 0, Long.MAX_VALUE), new Reply());
         west.runUntilIdle();
 
         assertThat(listKeys(ConflictFilter.ALL)).containsExactly("b", "ab", "a", "c", "a");

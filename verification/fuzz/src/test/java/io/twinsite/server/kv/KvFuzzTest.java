@@ -176,14 +176,14 @@ class KvFuzzTest {
     }
 
     private static KvSession openSession() {
-        var session = new KvSession(AUTHENTICATOR, true);
+        var session = new KvSession(AUTHENTICATOR, true, ClusterFile.DEFAULT_BUCKET);
         for (KvFrame command : List.of(
                 createCommand(KvOpcode.HELLO, "", "\0" + (char) KvFeature.UNORDERED_EXECUTION),
                 createCommand(
                         KvOpcode.SASL_AUTH,
                         "PLAIN",
                         "\0admin\0" + CREDENTIALS.getUser(Role.ADMIN).password()),
-                createCommand(KvOpcode.SELECT_BUCKET, ClusterFile.BUCKET, ""))) {
+                createCommand(KvOpcode.SELECT_BUCKET, ClusterFile.DEFAULT_BUCKET, ""))) {
             session.answerCommand(command, new ReplyFactory(command.opcode(), 0));
         }
         return session;

@@ -14,11 +14,14 @@ import io.twinsite.partition.compression.CompressionSettings;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.raft.ReadIndexCallback;
 import io.twinsite.raft.ReplicatedLog;
 import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.scheduler.MemoryBudget;
+import io.twinsite.server.collection.CollectionManifest;
+import io.twinsite.server.collection.ManifestSource;
 import io.twinsite.shard.admission.RequestBatch;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.memory.MemoryEngine;
@@ -32,7 +35,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** A real partition in memory, whose log commits each entry one turn after it is proposed. */
-final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
+final class PartitionBackend implements KvBackend, ManifestSource, ReplicatedLog, NodeClock {
     private static final StoreSettings SETTINGS = StoreSettings.DEFAULTS.withMemoryBudgets(64 << 20, 4096);
     private static final long EPOCH_NANOS = 1_800_000_000_000_000_000L;
 
@@ -146,4 +149,24 @@ final class PartitionBackend implements KvBackend, ReplicatedLog, NodeClock {
 
     @Override
     public void addMapListener(Runnable listener) {}
+
+    @Override
+    public String getBucket() {
+        return ClusterFile.DEFAULT_BUCKET;
+    }
+
+    @Override
+    public ManifestSource getManifests() {
+        return this;
+    }
+
+    @Override
+    public CollectionManifest getCachedManifest() {
+        return CollectionManifest.EMPTY;
+    }
+
+    @Override
+    public CompletableFuture<CollectionManifest> refreshManifest() {
+        return CompletableFuture.completedFuture(CollectionManifest.EMPTY);
+    }
 }

@@ -1,7 +1,6 @@
-package io.twinsite.server.status;
+package io.twinsite.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.server.node.NodeServices;
 
@@ -19,7 +18,7 @@ final class SdkBucketSettings {
         int nodeCount = services.members().getMembers(services.self().site()).size();
         ObjectNode bucket = ApiJson.MAPPER
                 .createObjectNode()
-                .put("name", ClusterFile.BUCKET)
+                .put("name", config.getBucket())
                 .put("uuid", String.valueOf(config.clusterId()))
                 .put("bucketType", "membase")
                 .put("numVBuckets", config.partitionCount())
