@@ -171,6 +171,7 @@ final class NodeServer {
                 .scheduleWithFixedDelay(
                         this::publishDiskState, 0, DiskMonitor.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         new HealthService(health).startChecks(services, controlLoop, this::haltNode);
+        storage.getWal().setCommitDelay(services.shards()::findSyncDelayNanos);
         storage.getWal().startWriter(index -> runners.get(index).notifyWalSynced(), this::haltNode);
         runners.forEach(ShardRunner::startTicking);
     }

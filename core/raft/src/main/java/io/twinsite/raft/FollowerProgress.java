@@ -44,7 +44,7 @@ final class FollowerProgress {
     private long probeMillis;
     private long lastProgressMillis;
 
-    /** Whether the entries from {@link #nextIndex} on wait for the shard's deferred work. See {@link RoundSender}. */
+    /** Whether the entries from {@link #nextIndex} on wait for the shard's spare work. See {@link RoundSender}. */
     private boolean isDeferring;
 
     /** The last index whose acknowledgement was requested as urgent. */

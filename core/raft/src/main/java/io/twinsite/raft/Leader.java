@@ -81,7 +81,7 @@ final class Leader {
         long index = log.getLastIndex() + 1;
         replica.appendEntry(index, new LogEntry(replica.getTerm(), type, buffer, length));
         shard.durability.expediteWrites();
-        shard.rounds.recordDeferredBytes(length);
+        shard.rounds.recordSpareBytes(length);
         return index;
     }
 

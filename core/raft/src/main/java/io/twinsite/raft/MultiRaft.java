@@ -182,8 +182,11 @@ public final class MultiRaft {
             openGroup(groupId).flush();
             activeGroups.add(groupId);
         }
+        if (shard.rounds.isSpareWorkDue()) {
+            sendSpareEntries();
+        }
         if (shard.rounds.isDeferredWorkDue()) {
-            startDeferredWork();
+            shard.durability.expediteWrites();
         }
         shard.peers.answerUrgentFrames();
         shard.durability.submitWrites(shard.getNowMillis());
@@ -320,14 +323,13 @@ public final class MultiRaft {
         return Objects.requireNonNull(findGroup(groupId)).replica.log.getDurableIndex();
     }
 
-    private void startDeferredWork() {
+    private void sendSpareEntries() {
         while (shard.deferringGroups.getSize() > 0) {
             Leader leader = findLeader(shard.deferringGroups.removeFirst());
             if (leader != null) {
                 leader.sendDeferredEntries();
             }
         }
-        shard.durability.expediteWrites();
     }
 
     private void onRoundLate(int groupId) {

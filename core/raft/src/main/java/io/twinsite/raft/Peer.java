@@ -204,7 +204,7 @@ final class Peer {
     void flush() {
         currentWindow.resumeWaiters();
         catchUpWindow.resumeWaiters();
-        if (shard.rounds.isDeferredWorkDue()) {
+        if (shard.rounds.isSpareWorkDue()) {
             expediteMessages();
         }
         for (ShardLink link : links) {
@@ -212,7 +212,7 @@ final class Peer {
         }
     }
 
-    /** Returns whether {@code message} may wait for the link's next frame, or else for the shard's deferred work. */
+    /** Returns whether {@code message} may wait for the link's next frame, or else for the shard's spare work. */
     private boolean canDefer(Message message) {
         return switch (message) {
             case Message.AppendAccepted _ -> true;

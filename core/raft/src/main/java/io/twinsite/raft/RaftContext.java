@@ -37,7 +37,7 @@ final class RaftContext implements LinkHost {
     /** The groups that the next flush visits. */
     final GroupQueue dirtyGroups;
 
-    /** The leaders whose spare follower lacks entries until the deferred work is due. */
+    /** The leaders whose spare follower lacks entries until the spare work is due. */
     final GroupQueue deferringGroups;
 
     /** For each leader whose round depends on one follower, the time at which that round is late. */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends a leader's new entries and read probes. One follower completes a quorum of three, so a busy shard sends them at
  * once only to the faster, <em>prompt</em> follower. The <em>spare</em> follower gets the entries with the shard's
- * deferred work, or as soon as the round is late. This decides only when messages are sent, never what they prove.
+ * spare work, or as soon as the round is late. This decides only when messages are sent, never what they prove.
  */
 final class RoundSender {
     private final Replica replica;

@@ -26,8 +26,11 @@ class LoadBatchingTest {
 
     private static final int REQUEST_COUNT = 1_000;
 
-    /** 50 times the deferred work, and the latency samples and heartbeats. */
-    private static final int MAX_DEFERRED_COUNT_PER_SECOND = 70;
+    /** 17 times the spare work, and the latency samples and commit positions. */
+    private static final int MAX_DEFERRED_COUNT_PER_SECOND = 40;
+
+    /** A period of 4.2 ms, in the whole milliseconds of this simulator. */
+    private static final int PERIOD_MILLIS = 5;
 
     private enum FollowerFault {
         SLOW_DISK,
@@ -116,6 +119,23 @@ class LoadBatchingTest {
         runLoad(this::startWrite);
 
         assertUndisturbedWrites();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsFaultOfPromptFollowerOutOfNinetyNinthPercentileOfPacedLeader(FollowerFault fault) {
+        leader.allowsPacing = true;
+        for (int second = 0; second < 5; second++) {
+            runLoad(this::startPacedWrite);
+        }
+        assertThat(cluster.network.getFrameCount(1, findPromptId())).isLessThan(REQUEST_COUNT / 3);
+
+        injectFault(fault, cluster.getNode(findPromptId()));
+        runLoad(this::startPacedWrite);
+
+        assertThat(latenciesMillis).hasSize(REQUEST_COUNT);
+        assertThat(Collections.max(latenciesMillis)).isLessThanOrEqualTo(LATE_WRITE_MILLIS + PERIOD_MILLIS);
+        assertThat(countLatenciesAbove(MAX_WRITE_MILLIS + PERIOD_MILLIS)).isBetween(1L, REQUEST_COUNT / 100L);
     }
 
     @Test
@@ -227,6 +247,11 @@ class LoadBatchingTest {
 
     private void startWrite(int groupId) {
         leader.stateMachines.get(groupId).proposeValue(createLatencyRecorder());
+    }
+
+    private void startPacedWrite(int groupId) {
+        Runnable latencyRecorder = createLatencyRecorder();
+        leader.runInRound(() -> leader.stateMachines.get(groupId).proposeValue(latencyRecorder));
     }
 
     private void startRead(int groupId) {

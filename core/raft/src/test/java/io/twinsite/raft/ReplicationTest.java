@@ -53,9 +53,12 @@ class ReplicationTest {
     @Test
     void appliesFullBatchOnFollowerAsSoonAsItCommits() {
         long value = cluster.commitValues(0, ApplyQueue.MAX_DELAYED_ENTRY_COUNT);
+        long commitIndex = cluster.getStatus(1, 0).commitIndex();
 
-        assertThat(cluster.waitUntil(() -> cluster.getValues(3, 0).contains(value)))
-                .isBetween(30L, 55L);
+        // The batch has made the shard busy, so the commit index also waits for the spare work.
+        assertThat(cluster.waitUntil(() -> cluster.getStatus(3, 0).commitIndex() == commitIndex))
+                .isBetween(30L, 115L);
+        assertThat(cluster.getValues(3, 0)).contains(value);
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.twinsite.model.ShardId;
 import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +31,13 @@ final class SimulatedNode implements RaftHost {
     int syncCount;
     boolean isStagingImports = true;
     boolean isDiskFull;
+    boolean allowsPacing;
 
     /** Exempts the replay of a forked log from the invariants, until its salvage starts. */
     boolean isOnAbandonedBranch;
 
     private final SimulatedCluster cluster;
+    private final ArrayDeque<Runnable> roundActions = new ArrayDeque<>();
     private Disk disk = Disk.createEmpty();
     private int crashCount;
     private long resumeMillis;
@@ -98,6 +101,12 @@ final class SimulatedNode implements RaftHost {
     void setSyncMillis(int millis) {
         minSyncMillis = millis;
         maxSyncMillis = millis;
+    }
+
+    /** Runs {@code action} in the next round, as a partition does its proposal. */
+    void runInRound(Runnable action) {
+        getRounds().requestRound();
+        roundActions.add(action);
     }
 
     RoundSchedule getRounds() {
@@ -241,6 +250,9 @@ final class SimulatedNode implements RaftHost {
     private void scheduleTick() {
         scheduleTurn(TICK_INTERVAL_MILLIS, () -> {
             scheduler.tick();
+            if (allowsPacing) {
+                scheduler.getRounds().recordWallClock(cluster.loop.getWallNanos());
+            }
             raft.tick();
             scheduleTick();
         });
@@ -259,6 +271,9 @@ final class SimulatedNode implements RaftHost {
     private void endTurn() {
         isFlushScheduled = false;
         scheduler.runTasks();
+        while (getRounds().isRoundDue() && !roundActions.isEmpty()) {
+            roundActions.remove().run();
+        }
         raft.flush();
         scheduler.recordTurn(TimeUnit.MILLISECONDS.toNanos(turnMillis));
         turnMillis = minTurnMillis;

@@ -53,7 +53,7 @@ public final class ShardScheduler {
             queue.runTasks();
             queue.renewSlice(averageTurnNanos);
         }
-        rounds.startFlush();
+        rounds.startFlush(averageTurnNanos);
     }
 
     /** Records the time from a turn's first input, or from the turn that left it work, to the end of its flush. */

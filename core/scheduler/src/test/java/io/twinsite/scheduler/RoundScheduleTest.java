@@ -1,10 +1,12 @@
 package io.twinsite.scheduler;
 
-import static io.twinsite.scheduler.RoundSchedule.MAX_ROUND_INTERVAL_NANOS;
+import static io.twinsite.scheduler.RoundSchedule.PERIOD_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoundScheduleTest {
     private static final long TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
@@ -12,59 +14,106 @@ class RoundScheduleTest {
     private static final int TURNS_PER_SECOND = 10_000;
 
     private long nowNanos;
+    private long wallOffsetNanos = 1_800_000_000_000_123_456L;
     private final ShardScheduler scheduler = new ShardScheduler(() -> nowNanos);
     private final RoundSchedule rounds = scheduler.getRounds();
     private int roundCount;
     private int deferredRoundCount;
+    private int spareRoundCount;
 
     @Test
     void neverDelaysClientThatSendsOneRequestAtATime() {
-        runTurns(TURNS_PER_SECOND, 1, 0);
+        runTurns(5 * TURNS_PER_SECOND, 1, 0);
 
-        assertThat(roundCount).isEqualTo(TURNS_PER_SECOND);
+        assertThat(roundCount).isEqualTo(5 * TURNS_PER_SECOND);
         assertThat(rounds.getPollIntervalNanos()).isZero();
     }
 
     @Test
-    void neverDelaysThreeSynchronousClients() {
-        runTurns(TURNS_PER_SECOND, 1, 2);
-
-        assertThat(roundCount).isEqualTo(TURNS_PER_SECOND);
-    }
-
-    @Test
     void limitsRoundsAndDeferredWorkWhileRequestsOverlap() {
-        runTurns(TURNS_PER_SECOND, 1, 12);
+        runUntilPaced();
 
-        runTurns(TURNS_PER_SECOND, 1, 12);
+        runTurns(TURNS_PER_SECOND / 4, 1, 12);
 
-        assertThat(roundCount).isEqualTo(TimeUnit.SECONDS.toNanos(1) / MAX_ROUND_INTERVAL_NANOS);
-        assertThat(deferredRoundCount).isEqualTo(50);
+        assertThat(roundCount).isBetween(59, 60);
+        assertThat(deferredRoundCount).isBetween(12, 13);
+        assertThat(spareRoundCount).isBetween(4, 5);
     }
 
     @Test
     void needsTurnOnlyWhileRequestWaits() {
-        runTurns(TURNS_PER_SECOND, 1, 12);
+        runUntilPaced();
         runTurns(TURNS_PER_TICK / 2, 0, 0);
-        assertThat(rounds.getNextRoundNanos()).isEqualTo(RoundSchedule.NEVER);
-        runTurns(1, 1, 0);
-        long roundNanos = nowNanos;
+        while (rounds.getNextRoundNanos() != RoundSchedule.NEVER || getPhaseNanos() < PERIOD_NANOS / 2) {
+            runTurns(1, 0, 0);
+        }
 
         runTurns(1, 1, 0);
 
         assertThat(roundCount).isZero();
-        assertThat(rounds.getNextRoundNanos()).isEqualTo(roundNanos + rounds.getRoundIntervalNanos());
+        assertThat(rounds.getNextRoundNanos()).isEqualTo(nowNanos - getPhaseNanos() + PERIOD_NANOS);
+    }
+
+    @Test
+    void delaysSyncsOnlyAtStartOfPeriod() {
+        runUntilPaced();
+
+        nowNanos += PERIOD_NANOS - getPhaseNanos();
+        assertThat(rounds.getSyncDelayNanos()).isEqualTo(500_000);
+        nowNanos += 500_000;
+
+        assertThat(rounds.getSyncDelayNanos()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000_000_123L, 3_600_000_000_123L})
+    void delaysRoundByAtMostOnePeriodWhenWallClockSteps(long stepNanos) {
+        runUntilPaced();
+
+        wallOffsetNanos += stepNanos;
+
+        for (int turn = 0; turn < 3 * TURNS_PER_TICK; turn++) {
+            runTurns(1, 1, 12);
+            if (roundCount == 0) {
+                assertThat(rounds.getNextRoundNanos()).isBetween(nowNanos, nowNanos + PERIOD_NANOS);
+            }
+        }
+    }
+
+    @Test
+    void stopsPacingWhenTurnsAreLong() {
+        runUntilPaced();
+
+        for (int turn = 0; turn < 10; turn++) {
+            scheduler.recordTurn(PERIOD_NANOS);
+        }
+        runTurns(TURNS_PER_TICK, 1, 12);
+
+        assertThat(roundCount).isEqualTo(TURNS_PER_TICK);
     }
 
     @Test
     void becomesIdleSoonAfterLoadEnds() {
-        runTurns(TURNS_PER_SECOND, 100, 2);
+        runTurns(3 * TURNS_PER_SECOND, 100, 2);
         assertThat(rounds.isBusy()).isTrue();
 
         runTurns(TURNS_PER_SECOND / 4, 0, 0);
 
         assertThat(rounds.isBusy()).isFalse();
-        assertThat(rounds.getRoundIntervalNanos()).isZero();
+        assertThat(rounds.isPaced()).isFalse();
+    }
+
+    @Test
+    void sendsSpareWorkEarlyAtByteLimit() {
+        runTurns(TURNS_PER_TICK + 1, 1, 0);
+        rounds.recordSpareBytes(RoundSchedule.MAX_SPARE_BYTES - 1);
+        runTurns(1, 0, 0);
+        assertThat(spareRoundCount).isZero();
+
+        rounds.recordSpareBytes(1);
+        runTurns(2, 0, 0);
+
+        assertThat(spareRoundCount).isEqualTo(1);
     }
 
     @Test
@@ -90,13 +139,31 @@ class RoundScheduleTest {
         assertThat(deferredRoundCount).isEqualTo(1);
     }
 
+    /** Ends after the probe's slots, so that the next 300 ms are paced. */
+    private void runUntilPaced() {
+        runTurns(4 * TURNS_PER_SECOND, 1, 12);
+        while (rounds.isPaced()) {
+            runTurns(1, 1, 12);
+        }
+        while (!rounds.isPaced()) {
+            runTurns(1, 1, 12);
+        }
+        runTurns(TURNS_PER_TICK, 1, 12);
+    }
+
+    private long getPhaseNanos() {
+        return (nowNanos + wallOffsetNanos) % PERIOD_NANOS;
+    }
+
     private void runTurns(int turnCount, int requestsPerTurn, int awaitedGroupCount) {
         roundCount = 0;
         deferredRoundCount = 0;
+        spareRoundCount = 0;
         for (int turn = 0; turn < turnCount; turn++) {
             nowNanos += TURN_NANOS;
             if (nowNanos % (TURNS_PER_TICK * TURN_NANOS) == 0) {
                 scheduler.tick();
+                rounds.recordWallClock(nowNanos + wallOffsetNanos);
             }
             for (int request = 0; request < requestsPerTurn; request++) {
                 rounds.requestRound();
@@ -104,6 +171,7 @@ class RoundScheduleTest {
             scheduler.runTasks();
             roundCount += rounds.isRoundDue() ? 1 : 0;
             deferredRoundCount += rounds.isDeferredWorkDue() ? 1 : 0;
+            spareRoundCount += rounds.isSpareWorkDue() ? 1 : 0;
             rounds.endTurn(awaitedGroupCount);
         }
     }

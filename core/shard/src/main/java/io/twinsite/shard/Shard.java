@@ -314,6 +314,7 @@ public final class Shard implements AutoCloseable {
     public void tick() {
         scheduler.tick();
         clockExchange.tick();
+        scheduler.getRounds().recordWallClock(siteClock.getAlignedWallNanos());
         clockProber.tick();
         if (getIndex() == 0) {
             boolean isClockSkewed = Math.abs(getClockSkewMillis())

@@ -2,6 +2,7 @@ package io.twinsite.server.peer;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -31,8 +32,11 @@ public final class Sockets {
     }
 
     public static EventLoop createEventLoop(String threadName) {
-        var handlerFactory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), handlerFactory).next();
+        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), createHandlerFactory()).next();
+    }
+
+    public static IoHandlerFactory createHandlerFactory() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     public static Class<? extends ServerSocketChannel> getServerChannelType() {

@@ -57,6 +57,15 @@ public final class ShardGroup {
                 .toList();
     }
 
+    /** Returns how long a sync should wait for more entries, which is the longest delay that a shard asks for. */
+    public long findSyncDelayNanos() {
+        long delayNanos = 0;
+        for (ShardRunner runner : runners) {
+            delayNanos = Math.max(delayNanos, runner.getRounds().getSyncDelayNanos());
+        }
+        return delayNanos;
+    }
+
     public List<PeerChannel> listPeerChannels() {
         return runners.stream().map(ShardRunner::getPeerChannel).toList();
     }

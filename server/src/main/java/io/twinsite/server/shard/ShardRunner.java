@@ -1,17 +1,16 @@
 package io.twinsite.server.shard;
 
 import io.netty.channel.EventLoop;
-import io.netty.channel.SingleThreadEventLoop;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.scheduler.MemoryBudget;
+import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.PeerChannel;
 import io.twinsite.server.peer.PeerConnection;
 import io.twinsite.server.peer.PeerIdentity;
 import io.twinsite.server.peer.PeerListener;
-import io.twinsite.server.peer.Sockets;
 import io.twinsite.server.shard.ShardLatencies.Stage;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.admission.RequestBatch;
@@ -37,18 +36,19 @@ import org.jspecify.annotations.Nullable;
  * node.
  */
 public final class ShardRunner implements PeerListener {
-    private final SingleThreadEventLoop eventLoop;
+    /** The shards of a node commit a period's rounds within about this time. */
+    private static final long PACED_FLUSH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+
+    private final ShardEventLoop eventLoop;
     private final PeerChannel peerChannel;
     private final Shard shard;
     private final Consumer<Throwable> failureHandler;
     private final TurnScheduler turns;
-    private final Runnable pollTask = this::preparePoll;
     private final Runnable timerTask = this::scheduleFlush;
     private final ShardLatencies latencies;
     private @Nullable PeerListener gateway;
     private long turnStartNanos;
     private boolean isFlushScheduled;
-    private boolean isPollTaskScheduled;
 
     public ShardRunner(
             int shardIndex,
@@ -58,7 +58,7 @@ public final class ShardRunner implements PeerListener {
             BiFunction<ShardTransport, Executor, Shard> shardFactory,
             Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
-        eventLoop = (SingleThreadEventLoop) Sockets.createEventLoop("shard-" + shardIndex);
+        eventLoop = new ShardEventLoop("shard-" + shardIndex);
         turns = new TurnScheduler(eventLoop, this::flushShard);
         peerChannel =
                 new PeerChannel(PeerChannel.FIRST_SHARD_CHANNEL_INDEX + shardIndex, eventLoop, identity, members, this);
@@ -82,7 +82,7 @@ public final class ShardRunner implements PeerListener {
 
     /** Returns the least time between two packets to one client. Call it on the event loop. */
     public long getFlushIntervalNanos() {
-        return shard.getScheduler().getRounds().getRoundIntervalNanos() * 3 / 8;
+        return getRounds().isPaced() ? PACED_FLUSH_INTERVAL_NANOS : 0;
     }
 
     /** Sets the receiver of forwarded requests and responses. Call it on the event loop, before any peer connects. */
@@ -92,6 +92,7 @@ public final class ShardRunner implements PeerListener {
 
     /** Starts the timer. The shard's replicas must be open. */
     public void startTicking() {
+        eventLoop.execute(() -> eventLoop.setPollInterval(getRounds()::getPollIntervalNanos));
         var _ = eventLoop.scheduleWithFixedDelay(
                 () -> deliverInput(shard::tick), 0, Shard.TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -103,6 +104,11 @@ public final class ShardRunner implements PeerListener {
             latencies.recordNanos(Stage.SHARD_WAKE_UP, System.nanoTime() - syncEndNanos);
             deliverInput(shard::onWalSynced);
         });
+    }
+
+    /** Only the thread-safe methods of the result may be called outside the event loop. */
+    public RoundSchedule getRounds() {
+        return shard.getScheduler().getRounds();
     }
 
     ShardLatencies getLatencies() {
@@ -205,17 +211,6 @@ public final class ShardRunner implements PeerListener {
         if (shard.hasPendingWork() && !isFlushScheduled) {
             isFlushScheduled = true;
             turns.scheduleTurnAfterPoll();
-        } else if (!isPollTaskScheduled) {
-            isPollTaskScheduled = true;
-            eventLoop.executeAfterEventLoopIteration(pollTask);
-        }
-    }
-
-    private void preparePoll() {
-        isPollTaskScheduled = false;
-        turns.recordPoll();
-        if (!isFlushScheduled) {
-            turns.pauseBeforePoll(shard.getScheduler().getRounds().getPollIntervalNanos());
         }
     }
 

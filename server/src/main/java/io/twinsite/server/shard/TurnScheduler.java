@@ -1,10 +1,8 @@
 package io.twinsite.server.shard;
 
-import io.netty.channel.EventLoop;
 import io.twinsite.scheduler.RoundSchedule;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,23 +13,24 @@ final class TurnScheduler {
     /** The second turn sends what a sync during the first has made durable. */
     static final int MAX_QUEUED_TURNS_PER_POLL = 2;
 
-    /** Linux lets a sleep last this much longer. A shorter pause would save no wake-up. */
-    private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
-
-    private final EventLoop eventLoop;
+    private final ShardEventLoop eventLoop;
     private final Runnable turn;
     private int queuedTurnCount;
-    private long lastPollNanos = System.nanoTime();
+    private long lastPollCount;
     private @Nullable Future<?> timer;
     private long timerNanos = RoundSchedule.NEVER;
 
-    TurnScheduler(EventLoop eventLoop, Runnable turn) {
+    TurnScheduler(ShardEventLoop eventLoop, Runnable turn) {
         this.eventLoop = eventLoop;
         this.turn = turn;
     }
 
     /** Runs a turn after the waiting tasks, and also after a poll if one is due. */
     void scheduleTurn() {
+        if (lastPollCount != eventLoop.getPollCount()) {
+            lastPollCount = eventLoop.getPollCount();
+            queuedTurnCount = 0;
+        }
         if (queuedTurnCount++ < MAX_QUEUED_TURNS_PER_POLL) {
             eventLoop.execute(turn);
         } else {
@@ -40,7 +39,6 @@ final class TurnScheduler {
     }
 
     void scheduleTurnAfterPoll() {
-        recordPoll();
         // Unlike a queued task, a scheduled one lets the loop poll its sockets first.
         var _ = eventLoop.schedule(turn, 0, TimeUnit.NANOSECONDS);
     }
@@ -58,24 +56,5 @@ final class TurnScheduler {
         timer = deadlineNanos == RoundSchedule.NEVER
                 ? null
                 : eventLoop.schedule(action, Math.max(deadlineNanos, nowNanos) - nowNanos, TimeUnit.NANOSECONDS);
-    }
-
-    /**
-     * Sleeps until {@code intervalNanos} after the previous call, but not beyond the timer. The loop is not waiting for
-     * input meanwhile, so packets and tasks collect without the system calls and interrupts that would wake it for each.
-     */
-    void pauseBeforePoll(long intervalNanos) {
-        long nowNanos = System.nanoTime();
-        long endNanos = Math.clamp(timerNanos, nowNanos, Math.max(nowNanos, lastPollNanos + intervalNanos));
-        if (endNanos - nowNanos > 2 * TIMER_SLACK_NANOS) {
-            LockSupport.parkNanos(endNanos - nowNanos - TIMER_SLACK_NANOS);
-            nowNanos = endNanos;
-        }
-        lastPollNanos = nowNanos;
-    }
-
-    /** Notes that the loop will poll before the next turn. */
-    void recordPoll() {
-        queuedTurnCount = 0;
     }
 }

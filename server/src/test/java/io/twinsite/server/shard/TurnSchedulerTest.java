@@ -2,9 +2,7 @@ package io.twinsite.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.EventLoop;
 import io.twinsite.scheduler.RoundSchedule;
-import io.twinsite.server.peer.Sockets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class TurnSchedulerTest {
     private static final int MAX_TURN_COUNT = 1000;
 
-    private final EventLoop eventLoop = Sockets.createEventLoop("shard-test");
+    private final ShardEventLoop eventLoop = new ShardEventLoop("shard-test");
     private final TurnScheduler scheduler = new TurnScheduler(eventLoop, this::runTurn);
     private int turnCount;
 
@@ -56,8 +54,11 @@ class TurnSchedulerTest {
         var timerFired = new CompletableFuture<Boolean>();
 
         eventLoop.execute(() -> {
-            scheduler.setTimer(System.nanoTime() + 1_000_000, () -> timerFired.complete(true));
-            scheduler.pauseBeforePoll(TimeUnit.HOURS.toNanos(1));
+            scheduler.setTimer(System.nanoTime() + 1_000_000, () -> {
+                eventLoop.setPollInterval(() -> 0);
+                timerFired.complete(true);
+            });
+            eventLoop.setPollInterval(() -> TimeUnit.DAYS.toNanos(1));
         });
 
         assertThat(timerFired.get(1, TimeUnit.MINUTES)).isTrue();

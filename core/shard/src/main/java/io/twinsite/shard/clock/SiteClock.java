@@ -19,6 +19,9 @@ public final class SiteClock implements SiteTime {
     /** Frames that waited during a pause all carry old readings. This many evaluations outlast them. */
     private static final long STABLE_EVALUATION_COUNT = ClockSamples.EXPIRY_NANOS / EVALUATION_INTERVAL_NANOS + 1;
 
+    /** A peer's reading is truncated to a millisecond, and is older by its frame's delay. */
+    private static final long MIN_MEASURABLE_SKEW_MILLIS = 8;
+
     private final NodeId self;
     private final NodeClock clock;
     private final long boundNanos;
@@ -142,6 +145,13 @@ public final class SiteClock implements SiteTime {
     public long getSkewMillis() {
         long fallbackNanos = isEstablished() ? runningOffsetNanos : remoteOffset.orElse(runningOffsetNanos);
         return TimeUnit.NANOSECONDS.toMillis(getWallOffsetNanos() - siteOffset.orElse(fallbackNanos));
+    }
+
+    /** Returns the time that agrees best with the site's other nodes: the wall clock, unless it is measurably skewed. */
+    public long getAlignedWallNanos() {
+        long skewMillis = getSkewMillis();
+        return clock.getWallNanos()
+                - (Math.abs(skewMillis) < MIN_MEASURABLE_SKEW_MILLIS ? 0 : TimeUnit.MILLISECONDS.toNanos(skewMillis));
     }
 
     public ClockStatus getStatus() {

@@ -12,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 
 /** Runs a {@link WriteAheadLog} on the file system, with one thread that commits and one that prepares segments. */
 public final class WalService implements AutoCloseable {
@@ -21,6 +22,7 @@ public final class WalService implements AutoCloseable {
     private final LatencyHistogram syncLatency = new LatencyHistogram();
     private final WriteAheadLog log;
     private volatile boolean isClosed;
+    private LongSupplier commitDelayNanos = () -> 0;
     private Runnable commitStartListener = () -> {};
     private Runnable commitEndListener = () -> {};
 
@@ -37,6 +39,11 @@ public final class WalService implements AutoCloseable {
     public void setCommitListeners(Runnable startListener, Runnable endListener) {
         commitStartListener = startListener;
         commitEndListener = endListener;
+    }
+
+    /** Sets how long the writer waits for more batches before each commit. Call it before {@link #startWriter}. */
+    public void setCommitDelay(LongSupplier delayNanos) {
+        commitDelayNanos = delayNanos;
     }
 
     /** Returns the durations of the commits: one write and one sync each. */
@@ -76,9 +83,18 @@ public final class WalService implements AutoCloseable {
         log.close();
     }
 
+    // A signal during the previous commit may have left a permit, which ends the first park at once.
+    private void waitForMoreBatches() {
+        long endNanos = System.nanoTime() + commitDelayNanos.getAsLong();
+        while (System.nanoTime() < endNanos) {
+            LockSupport.parkNanos(endNanos - System.nanoTime());
+        }
+    }
+
     private void commitUntilClosed(IntConsumer durabilityListener) {
         while (!isClosed) {
             if (log.hasSubmittedBatches()) {
+                waitForMoreBatches();
                 long commitStartNanos = System.nanoTime();
                 commitStartListener.run();
                 log.writeCommit();

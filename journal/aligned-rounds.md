@@ -1,0 +1,52 @@
+# Aligned rounds
+
+[Batching by load](load-batching.md) paced rounds by the number of overlapping requests, up to 2 ms. At 40,000 writes/s on the uniform profile it
+still cost 166 µs per write, against 51 at saturation: 4,250 turns/s per shard, and 2,175 syncs/s per node. The same rule cost synchronous
+clients throughput. Longer rounds would have helped the first and hurt the second. [Architecture](../docs/architecture.md#batching) has the resulting rules.
+
+## Telling a closed loop
+
+At one rate and latency, a shard sees the same arrivals from 32 synchronous clients as from an open load. No rule on counts or on CPU use can
+separate them: the closed loop uses more CPU than the open load that should be paced. Only the response to a change differs, and one
+shard of N causes 1/N of that response. So all shards run the same experiment at the same wall time (`PacingProbe`).
+
+| Variant, in the model of `PacingProbeTest` | Two clients on six shards: share of the unpaced throughput | Open load of 300 requests/s per shard: paced |
+|---|--:|--:|
+| Requests count for the previous turn's slot | 0.92 | over 0.9 |
+| The same, deciding against pacing at low counts | 0.93 | 0.88 |
+| The same, averaging 16 cycles instead of 8 | 0.93 | 0.79 |
+| Requests count for their own turn's slot, 8 cycles (kept) | over 0.96 | over 0.9 |
+
+We first blamed noise. It was a bias of one request per slot, because a paced shard has a turn exactly at a slot's boundary and an unpaced one does not.
+
+## Variants
+
+The write path of 09f19554 on an otherwise idle 32-core machine (AMD EPYC), uniform profile, 1.8 to 1.9 imports per write. Variants switched every
+10 s within a run. A third run lost 1,199 CPU-seconds to the host and is omitted. CPU time excludes the compilers, which took 7 to 25 µs. Write p99 rose to
+20–50 ms about every 35 s, with any variant.
+
+| 40,000 writes/s; two runs | CPU µs | Syncs | Packets | Write p50, ms | Write p99, ms |
+|---|--:|--:|--:|--:|--:|
+| Never paced | 190, 182 | 0.25, 0.26 | 1.26, 1.40 | 2.7, 2.3 | 8.5, 54 |
+| Aligned rounds of 4.2 ms (kept) | 123, 116 | 0.045, 0.041 | 0.25, 0.24 | 5.2, 4.8 | 20, 9.5 |
+| Also holding requests until 0.4 ms before the round | 121, 118 | 0.048, 0.045 | 0.24, 0.24 | 5.5, 5.7 | 13, 35 |
+| That, and syncs do not wait for other nodes' rounds | 121, 114 | 0.078, 0.077 | 0.24, 0.24 | 5.5, 5.1 | 12, 11 |
+| That, and 0.25 ms between polls | 118, 115 | 0.060, 0.056 | 0.24, 0.24 | 5.8, 5.7 | 12, 21 |
+| That, with rounds of 3.1 ms | 124, 120 | 0.058, 0.056 | 0.29, 0.29 | 4.9, 5.1 | 10, 35 |
+| That, with rounds of 2.1 ms | 135, 133 | 0.076, 0.082 | 0.37, 0.39 | 4.8, 3.8 | 35, 8.1 |
+
+"That" is the third row. Holding requests halved the turns and saved about 5 µs of the shards' time, but added 0.5 ms, so it was dropped. Sleeping between polls remains only above
+6,000 requests/s per shard. Sleeping through the idle half of a period delayed 15% of the responses by 2 ms, because another shard's thread sends them.
+
+| Synchronous clients per site: writes/s in three runs | With the probe | Never paced | Always paced |
+|---|--:|--:|--:|
+| 32 | 26,900 / 35,600 / 35,700 | 27,700 / 38,600 / 39,700 | 13,300 / 13,700 / 13,700 |
+| 128 | 65,200 / 75,700 / 79,700 | 67,200 / 45,000\* / 44,300\* | 49,400 / 35,200\* / 40,900\* |
+
+A star marks a period of slow syncs. The probe's window always came first, after 6 s of warm-up. Its paced slot alone should cost 2%.
+
+## What else we learned
+
+- **A period of exactly 4 ms blinded the profiler,** which samples on the kernel's 4 ms tick. Compression vanished from the profile, and the compilers had 29%. The period is 2^22 ns.
+- **The compilers' time is warm-up, not repeated deoptimization.** From 50 to 110 s after a node's start, C2 compiled 970 different methods 1,048 times, with 160 deoptimizations.
+  Code that runs once per tick reaches the threshold only then. Its time falls from about 30 to under 10 µs per write in the first minute of load.
