@@ -17,6 +17,7 @@ import io.twinsite.bench.workload.KeySpace;
 import io.twinsite.bench.workload.Workload;
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.config.Sites;
+import io.twinsite.tools.Share;
 import io.twinsite.tools.importer.Importer;
 import io.twinsite.tools.importer.ImporterSettings;
 import io.twinsite.tools.local.LocalCluster;
@@ -59,6 +60,8 @@ public final class ScenarioRun {
             Map.entry("surge", new SurgeScenario()));
 
     private static final List<String> MULTI_CLIENT_SCENARIOS = List.of(STANDARD, "node-fault", "surge");
+
+    private static final long CHANGES_PER_IMPORTER_SECOND = 100_000;
 
     private final BenchOptions options;
     private final ClusterFile clusterFile;
@@ -160,14 +163,27 @@ public final class ScenarioRun {
         return LoadShape.ofRate((double) totalRatePerSite / options.clientCount).setMix(options.mix);
     }
 
-    /** Starts an importer for this client's share of the partitions at each site. */
+    /** Starts the importers of this client's share of the partitions at each site. */
     void startImporters(boolean rewritesBody, Duration delay) {
+        var share = options.getClientSettings().share();
+        ClusterFile cluster = clusterFile.rotateNodes(share.index(), share.count());
+        int importerCount = countImportersPerSite();
         for (String site : Sites.NAMES) {
-            var share = options.getClientSettings().share();
-            ClusterFile cluster = clusterFile.rotateNodes(share.index(), share.count());
-            importers.add(new Importer(
-                    cluster, new ImporterSettings(site, share, /* startsAtEnd= */ true, rewritesBody, delay)));
+            for (int index = 0; index < importerCount; index++) {
+                var partitions = new Share(share.index() + index * share.count(), importerCount * share.count());
+                importers.add(new Importer(
+                        cluster, new ImporterSettings(site, partitions, /* startsAtEnd= */ true, rewritesBody, delay)));
+            }
         }
+    }
+
+    // An importer that falls behind finds stale CAS values, needs three requests per import, and does not recover.
+    private int countImportersPerSite() {
+        if (options.rate == null) {
+            return options.concurrency == null ? 1 : options.threadCount;
+        }
+        long changesPerSecond = (long) Sites.NAMES.size() * options.rate / options.clientCount;
+        return Math.clamp(Math.ceilDiv(changesPerSecond, CHANGES_PER_IMPORTER_SECOND), 1, options.threadCount);
     }
 
     long sumImporterCounter(ToLongFunction<Importer.Statistics> counter) {
