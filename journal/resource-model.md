@@ -35,6 +35,12 @@ Order among waiting users is not a budget's job: that belongs to `ShardScheduler
 | `shard/idle_entry_buffers` | 1/128 | 4 MiB |
 | `shard/forwarded_requests` | 1/64 | 8 MiB |
 | `shard/kv_port`, half each for `idle_batches` and `idle_calls` | 1/128 | 4 MiB |
+| `ports` | | Half of the heap, at least 256 MiB |
+| `ports/kv_buffers`, `http_bodies` | 1/4 each | At least 96 and 40 MiB |
+| `ports/kv_handshakes`, `http_headers` | 1/8 each | 16 to 128 MiB |
+
+All event loops share the ports' pools, so each counts for itself, and the tree checks their sum and exports them. The 16 KiB that
+each connection has of its own are outside the tree.
 
 The first five equal the earlier constants. Not done yet:
 

@@ -9,6 +9,7 @@ import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.raft.Membership;
 import io.twinsite.server.api.HttpApi;
+import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.collection.CollectionCatalog;
 import io.twinsite.server.gateway.Gateways;
 import io.twinsite.server.gateway.SalvageForwarder;
@@ -114,6 +115,7 @@ final class NodeServer {
                 new ClusterRpc(controlLoop, identity, members),
                 storage,
                 health,
+                BufferBudget.createPortMemory(),
                 new ShardGroup(runners, config.partitionCount()));
     }
 

@@ -1,8 +1,10 @@
 package io.twinsite.scheduler;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node in a tree that divides memory. The limits of a budget's children add up to at most its own, so a reservation
@@ -14,7 +16,8 @@ import java.util.stream.Stream;
 public final class MemoryBudget {
     private final String path;
     private final long limitBytes;
-    private final List<MemoryBudget> children = new ArrayList<>();
+    private final List<MemoryBudget> children = new CopyOnWriteArrayList<>();
+    private @Nullable LongSupplier sharedUsage;
     private long usedBytes;
 
     private MemoryBudget(String path, long limitBytes) {
@@ -28,7 +31,15 @@ public final class MemoryBudget {
 
     /** Gives the new child {@code 1 / divisor} of this limit. Throws if the other children have left less. */
     public MemoryBudget createChild(String name, int divisor) {
-        long childBytes = limitBytes / divisor;
+        return addChild(name, limitBytes / divisor);
+    }
+
+    /** Sets {@code childBytes} aside for a pool that several threads share, and that therefore counts its own use. */
+    public void addSharedChild(String name, long childBytes, LongSupplier usage) {
+        addChild(name, childBytes).sharedUsage = usage;
+    }
+
+    private MemoryBudget addChild(String name, long childBytes) {
         long unassignedBytes = limitBytes
                 - children.stream().mapToLong(MemoryBudget::getLimitBytes).sum();
         if (childBytes > unassignedBytes) {
@@ -64,7 +75,7 @@ public final class MemoryBudget {
 
     /** Returns the reservations in this budget itself. A user of a child reserves here too if both limits apply. */
     public long getUsedBytes() {
-        return usedBytes;
+        return sharedUsage == null ? usedBytes : sharedUsage.getAsLong();
     }
 
     /** Returns the budgets below this one, each before its children. */

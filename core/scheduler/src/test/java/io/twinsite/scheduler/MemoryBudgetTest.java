@@ -32,6 +32,14 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void countsSharedPoolAgainstParentAndReportsItsUse() {
+        root.addSharedChild("buffers", 600, () -> 7);
+
+        assertThat(root.listDescendants()).singleElement().returns(7L, MemoryBudget::getUsedBytes);
+        assertThatThrownBy(() -> root.createChild("entries", 2)).hasMessageContaining("unassigned_bytes=400");
+    }
+
+    @Test
     void admitsOneOversizedItemWithoutAffectingSibling() {
         MemoryBudget entries = root.createChild("entries", 2);
         MemoryBudget fragments = root.createChild("fragments", 2);

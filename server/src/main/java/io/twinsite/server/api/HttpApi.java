@@ -28,11 +28,13 @@ public final class HttpApi {
     /** Registers the API's procedures with the node's RPC, and returns the initializer of its HTTP port. */
     public static HttpChannelInitializer createChannelInitializer(
             NodeServices services, Gateways gateways, CollectionCatalog catalog, MembershipService membership) {
-        return new HttpChannelInitializer(
+        var initializer = new HttpChannelInitializer(
                 createRoutes(services, gateways, catalog, membership),
                 services.authenticator(),
                 services.createClientPortTls(),
                 HttpLimits.createDefault());
+        initializer.registerPools(services.portMemory());
+        return initializer;
     }
 
     static List<Route> createRoutes(

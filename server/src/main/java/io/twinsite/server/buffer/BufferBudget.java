@@ -1,5 +1,6 @@
 package io.twinsite.server.buffer;
 
+import io.twinsite.scheduler.MemoryBudget;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -11,6 +12,10 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class BufferBudget {
     private static final int HEAP_DIVISOR = 8;
+
+    /** Covers the minimums of the ports' pools, which a small heap does not reduce. */
+    private static final long MIN_PORT_MEMORY_BYTES = 256 << 20;
+
     private static final LongAdder REFUSAL_COUNT = new LongAdder();
 
     private final long poolBytes;
@@ -24,6 +29,11 @@ public final class BufferBudget {
         this.maxConnectionBytes = maxConnectionBytes;
     }
 
+    /** Returns the root of the budgets that the connections of both ports share. */
+    public static MemoryBudget createPortMemory() {
+        return MemoryBudget.createRoot("ports", Math.max(Runtime.getRuntime().maxMemory() / 2, MIN_PORT_MEMORY_BYTES));
+    }
+
     /** Returns one port's share of the heap, or {@code minPoolBytes} if that is more. */
     public static long computePoolBytes(long minPoolBytes) {
         return Math.max(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, minPoolBytes);
@@ -32,6 +42,11 @@ public final class BufferBudget {
     /** Returns the number of failed reservations in all budgets of the process. */
     public static long getRefusalCount() {
         return REFUSAL_COUNT.sum();
+    }
+
+    /** Makes the pool the child {@code name} of {@code parent}. */
+    public void registerPool(MemoryBudget parent, String name) {
+        parent.addSharedChild(name, poolBytes, usedPoolBytes::get);
     }
 
     public Account openAccount() {

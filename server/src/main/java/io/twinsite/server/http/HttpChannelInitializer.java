@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.WriteTimeoutHandler;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.security.ConnectionLimiter;
@@ -40,6 +41,11 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
                 authenticator,
                 () -> ConnectionLimiter.computeConnectionLimit(limits.maxConnectionCount(), DESCRIPTOR_SHARE));
         this.transferTimeout = limits.transferTimeout();
+    }
+
+    public void registerPools(MemoryBudget parent) {
+        budget.registerPool(parent, "http_bodies");
+        connectionLimiter.registerPool(parent, "http_headers");
     }
 
     public OpenRequests getOpenRequests() {

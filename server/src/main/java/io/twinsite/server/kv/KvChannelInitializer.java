@@ -49,6 +49,8 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
                 services.authenticator(),
                 services.createClientPortTls(),
                 KvLimits.createDefaultBudget());
+        budget.registerPool(services.portMemory(), "kv_buffers");
+        connectionLimiter.registerPool(services.portMemory(), "kv_handshakes");
     }
 
     KvChannelInitializer(

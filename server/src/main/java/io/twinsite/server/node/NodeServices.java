@@ -4,6 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.TlsFiles;
 import io.twinsite.protocol.tls.TlsContexts;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.server.security.Authenticator;
@@ -23,6 +24,7 @@ public record NodeServices(
         ClusterRpc rpc,
         NodeStorage storage,
         HealthState health,
+        MemoryBudget portMemory,
         ShardGroup shards) {
     /** Returns the TLS context of the KV and HTTP ports, or null if the node is configured without TLS. */
     public @Nullable SslContext createClientPortTls() {

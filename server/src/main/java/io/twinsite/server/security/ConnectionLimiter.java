@@ -2,6 +2,7 @@ package io.twinsite.server.security;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
+import io.twinsite.scheduler.MemoryBudget;
 import java.lang.management.ManagementFactory;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,6 +46,15 @@ public final class ConnectionLimiter {
         var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         double spareCount = (system.getMaxFileDescriptorCount() - RESERVED_DESCRIPTOR_COUNT) * descriptorShare;
         return (int) Math.min(maxConnectionCount, Math.max(MIN_CONNECTION_COUNT, spareCount));
+    }
+
+    /** Makes the pool the child {@code name} of {@code parent}. */
+    public void registerPool(MemoryBudget parent, String name) {
+        parent.addSharedChild(name, POOL_BYTES, this::getUsedPoolBytes);
+    }
+
+    private synchronized long getUsedPoolBytes() {
+        return usedPoolBytes;
     }
 
     /** Returns null, and closes {@code channel}, if authenticated connections fill the limit. */
