@@ -153,6 +153,15 @@ public final class MutationView {
         return new VersionVector(eastTimestamp, westTimestamp);
     }
 
+    /** See {@link Resolution#resolveWrite}. Each object has one allocation site here, so the compiler removes them all. */
+    public Resolution resolveAgainst(Metadata target) {
+        return Resolution.resolveWrite(
+                getVersion(),
+                getVector(),
+                new Version(target.timestamp(), target.site()),
+                new VersionVector(target.getVectorEntry(Site.EAST), target.getVectorEntry(Site.WEST)));
+    }
+
     /** Returns a view that changes with this one. */
     public ContentView getContent() {
         return content;

@@ -8,6 +8,7 @@ import io.twinsite.partition.api.PartitionMode;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SmallWrite;
+import io.twinsite.partition.api.WriteCallback;
 import io.twinsite.partition.backlog.BodyDiscarder;
 import io.twinsite.partition.conflict.ConflictPurger;
 import io.twinsite.partition.conflict.ConflictWriter;
@@ -212,7 +213,7 @@ final class PartitionLeader {
             if (written == null) {
                 return false;
             }
-            replies.sendResult(callback, written);
+            replies.sendWritten(WriteCallback.of(callback), written, write.getAttributeName() != null);
         } catch (DamagedDocumentException _) {
             return false;
         } catch (CorruptionException damage) {

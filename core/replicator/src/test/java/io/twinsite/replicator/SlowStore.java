@@ -2,7 +2,9 @@ package io.twinsite.replicator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
+import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationView;
@@ -30,8 +32,6 @@ import java.util.function.Consumer;
 /** One partition of an independent store that commits late and can race the replicator between its read and swap. */
 final class SlowStore implements ChangeSource, TargetStore {
     record Stored(Version version, VersionVector vector, Content content) {}
-
-    private record FoundMetadata(Version version, VersionVector vector, long cas) implements MetadataResult.Found {}
 
     private static final Stored ABSENT = new Stored(Version.NONE, VersionVector.EMPTY, Content.EMPTY);
 
@@ -215,7 +215,7 @@ final class SlowStore implements ChangeSource, TargetStore {
         Stored stored = documents.get(key);
         MetadataResult result = stored == null
                 ? new MetadataResult.NotFound()
-                : new FoundMetadata(stored.version(), stored.vector(), casByKey.get(key));
+                : createFound(stored.version(), stored.vector(), casByKey.get(key));
         afterMetadataRead.accept(key);
         return result;
     }
@@ -334,5 +334,9 @@ final class SlowStore implements ChangeSource, TargetStore {
                 documents.getOrDefault(write.key(), ABSENT).vector().withVersion(write.version());
         documents.put(write.key(), new Stored(write.version(), vector, write.content()));
         casByKey.merge(write.key(), 1L, Long::sum);
+    }
+
+    private static MetadataResult createFound(Version version, VersionVector vector, long cas) {
+        return new MetadataResult.Found(new DocumentMetadata(version, vector, false, cas, 0, Attributes.EMPTY));
     }
 }

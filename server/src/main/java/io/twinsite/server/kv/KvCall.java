@@ -1,7 +1,10 @@
 package io.twinsite.server.kv;
 
 import io.netty.buffer.ByteBuf;
+import io.twinsite.model.Metadata;
+import io.twinsite.model.Site;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.WriteCallback;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvHeader;
 import io.twinsite.protocol.kv.KvMagic;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One document command from its decoding to its response. For a successful write, it is that response's frame too, and is
  * then reused. It copies the response's fields, because the collector tracks references from old objects to new ones.
  */
-final class KvCall extends TimedCallback implements OutgoingFrame {
+final class KvCall extends TimedCallback implements OutgoingFrame, WriteCallback {
     /** What a request holds while it waits for its response. By then the store accounts for its body. */
     static final int PENDING_BYTES = 128;
 
@@ -99,11 +102,25 @@ final class KvCall extends TimedCallback implements OutgoingFrame {
     protected void handleResponse(Response response) {
         if (response instanceof Response.Written written) {
             cas = written.cas();
-            token = ResponseOptions.selectToken(written, hasZeroToken);
-            eastTimestamp = written.vector().east();
-            westTimestamp = written.vector().west();
+            token = ResponseOptions.selectToken(written.timestamp(), hasZeroToken || written.imported());
+            eastTimestamp = written.eastEntry();
+            westTimestamp = written.westEntry();
         }
         dispatcher.completeCall(this, response);
+    }
+
+    @Override
+    public void prepareWrite(Metadata written, boolean imported) {
+        cas = written.cas();
+        token = ResponseOptions.selectToken(written.timestamp(), hasZeroToken || imported);
+        eastTimestamp = written.getVectorEntry(Site.EAST);
+        westTimestamp = written.getVectorEntry(Site.WEST);
+    }
+
+    @Override
+    public void completeWrite() {
+        recordLatencies();
+        dispatcher.sendCall(this);
     }
 
     @Override

@@ -141,6 +141,15 @@ final class RequestDispatcher {
         }
     }
 
+    /** Like {@link #completeCall}, for a call that is its own response. */
+    void sendCall(KvCall call) {
+        try {
+            writer.sendWritten(call);
+        } catch (RuntimeException e) {
+            channel.pipeline().fireExceptionCaught(e);
+        }
+    }
+
     private void sendResponse(ResponseEncoder encoder, Response response) {
         ReplyFactory reply = encoder.reply();
         if (response instanceof Response.Failure failure && failure.code() == ErrorCode.NOT_LEADER) {

@@ -63,7 +63,9 @@ record ResponseEncoder(ReplyFactory reply, @Nullable PathLookup lookup, Response
         byte[] extras = new byte[options.getWriteExtrasBytes()];
         VersionVector vector = counted.written().vector();
         options.writeExtras(
-                ResponseOptions.selectToken(counted.written(), hasZeroToken),
+                ResponseOptions.selectToken(
+                        counted.written().timestamp(),
+                        hasZeroToken || counted.written().imported()),
                 vector.east(),
                 vector.west(),
                 Unpooled.wrappedBuffer(extras).clear());

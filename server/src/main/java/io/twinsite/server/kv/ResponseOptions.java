@@ -1,7 +1,6 @@
 package io.twinsite.server.kv;
 
 import io.netty.buffer.ByteBuf;
-import io.twinsite.partition.api.Response;
 import io.twinsite.protocol.kv.KvFeature;
 
 /**
@@ -21,8 +20,8 @@ record ResponseOptions(boolean includeVector, boolean includeToken, boolean hasE
         return (includeToken ? TOKEN_BYTES : 0) + (includeVector ? VECTOR_BYTES : 0);
     }
 
-    static long selectToken(Response.Written written, boolean hasZeroToken) {
-        return hasZeroToken || written.imported() ? 0 : written.version().timestamp();
+    static long selectToken(long timestamp, boolean isLocalEdit) {
+        return isLocalEdit ? 0 : timestamp;
     }
 
     /** Writes the {@link #getWriteExtrasBytes} of the response to a write. The timestamps are those of its vector. */

@@ -37,6 +37,12 @@ public abstract class TimedCallback implements RequestCallback {
 
     @Override
     public final void accept(Response response) {
+        recordLatencies();
+        handleResponse(response);
+    }
+
+    /** Ends the timing of the request. */
+    protected final void recordLatencies() {
         if (latencies != null && requestStage != null) {
             long nowNanos = System.nanoTime();
             latencies.recordNanos(requestStage, nowNanos - creationNanos);
@@ -49,7 +55,6 @@ public abstract class TimedCallback implements RequestCallback {
                 latencies.recordNanos(Stage.WRITE_COMMIT, nowNanos - loadEndNanos);
             }
         }
-        handleResponse(response);
     }
 
     void recordArrival(ShardLatencies shardLatencies, long nowNanos) {

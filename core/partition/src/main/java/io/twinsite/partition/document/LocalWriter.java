@@ -56,7 +56,7 @@ public final class LocalWriter {
 
     /**
      * {@code isLost} tests whether a document is damaged and has no intact copy. {@code importListener} runs within the
-     * entry of each import.
+     * entry of each import, and writes no document.
      */
     public LocalWriter(
             LeaderState state,
@@ -114,9 +114,9 @@ public final class LocalWriter {
 
     /**
      * Applies the valid {@code write} as {@link #applyWrite} would, if it succeeds without reading a record. Otherwise
-     * returns null, and has no effect.
+     * returns null, and has no effect. The result is the new metadata, until the next write.
      */
-    public Response.@Nullable Written tryApplyWrite(Key key, SmallWrite write) {
+    public @Nullable Metadata tryApplyWrite(Key key, SmallWrite write) {
         String name = write.getAttributeName();
         Metadata current = findSufficientMetadata(key, write.getCondition(), name);
         if (name != null) {
@@ -132,7 +132,7 @@ public final class LocalWriter {
         smallContent.wrapBody(
                 write.getFlags(), Content.RAW, write.getValueBuffer(), write.getValueOffset(), write.getValueBytes());
         bodyEncoder.compressBody(key, smallContent);
-        return storeWrite(key, current, timestamp, smallContent, current.localAttributes());
+        return storeVersion(key, current, timestamp, smallContent, current.localAttributes());
     }
 
     /**
@@ -230,7 +230,7 @@ public final class LocalWriter {
         };
     }
 
-    private Response.@Nullable Written tryApplyImport(Key key, Metadata current, String name, SmallWrite write) {
+    private @Nullable Metadata tryApplyImport(Key key, Metadata current, String name, SmallWrite write) {
         ByteWriter localAttributes = state.getContext().getEntryBuffers().clearAttributeBuffer();
         current.localAttributes()
                 .writeWithAttribute(
@@ -336,10 +336,16 @@ public final class LocalWriter {
 
     private Response.Written storeWrite(
             Key key, Metadata current, long timestamp, @Nullable ContentView content, Attributes localAttributes) {
+        return Response.Written.of(
+                storeVersion(key, current, timestamp, content, localAttributes), /* imported= */ false);
+    }
+
+    private Metadata storeVersion(
+            Key key, Metadata current, long timestamp, @Nullable ContentView content, Attributes localAttributes) {
         clock.observeTimestamp(timestamp);
         var metadata = documents.writeLocal(key, current, timestamp, content, localAttributes);
         state.getContext().countEvent(StoreCounter.LOCAL_WRITES);
-        return Response.Written.of(metadata, /* imported= */ false);
+        return metadata;
     }
 
     private Response applyTransform(
@@ -390,14 +396,14 @@ public final class LocalWriter {
     }
 
     private Response.Written storeImport(Key key, DocumentMetadata current, long cas, Attributes localAttributes) {
-        return finishImport(documents.writeImport(key, current, cas, localAttributes));
+        return Response.Written.of(
+                finishImport(documents.writeImport(key, current, cas, localAttributes)), /* imported= */ true);
     }
 
-    private Response.Written finishImport(Metadata metadata) {
-        var response = Response.Written.of(metadata, /* imported= */ true);
+    private Metadata finishImport(Metadata metadata) {
         importListener.run();
         state.getContext().countEvent(StoreCounter.IMPORTS);
-        return response;
+        return metadata;
     }
 
     private EditResult evaluateEdit(Request.Write write, BaseDocument document, Update.Edit edit, long cas)

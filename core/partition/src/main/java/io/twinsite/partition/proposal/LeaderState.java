@@ -10,6 +10,7 @@ import io.twinsite.model.MetadataView;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
+import io.twinsite.partition.api.WriteCallback;
 import io.twinsite.partition.compression.BodyDecoder;
 import io.twinsite.partition.shard.ResourceLimits;
 import io.twinsite.partition.shard.ShardContext;
@@ -39,6 +40,7 @@ public final class LeaderState {
     public static final int REQUEST_OVERHEAD_BYTES = 1024;
 
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
+    private static final int SPARE_REPLY_COUNT = 4;
 
     /** The approximate heap that an effect retains besides its encoding. */
     private static final int EFFECT_OVERHEAD_BYTES = 64;
@@ -59,6 +61,7 @@ public final class LeaderState {
     private @Nullable PendingEntry openEntry;
     private EffectListener effectListener = EffectListener.NONE;
     private int activeRequestCount;
+    private int lastPreparedReplyCount;
     private boolean isProposalSuspended;
     private boolean isDeferredProposalQueued;
     private boolean isClosed;
@@ -310,13 +313,31 @@ public final class LeaderState {
     /** Calls {@code listener} when all changes made so far are committed, which may be at once. */
     public void addCommitListener(CommitListener listener) {
         if (openEntry != null) {
-            rounds.requestRound();
-            if (!openEntry.isUrgent) {
-                openEntry.isUrgent = true;
-                context.runInRound(proposeAction);
-            }
+            markUrgent(openEntry);
         }
         addDeferrableCommitListener(listener);
+    }
+
+    /** Answers {@code callback}, whose write is in the open entry, with that entry's outcome. */
+    void addPreparedReply(WriteCallback callback, boolean isDeferrable) {
+        var entry = getOrOpenEntry();
+        if (!isDeferrable) {
+            markUrgent(entry);
+        }
+        if (entry.preparedReplies == null) {
+            entry.preparedReplies = new PreparedReplies(this, lastPreparedReplyCount + SPARE_REPLY_COUNT);
+            entry.listeners.add(entry.preparedReplies);
+        }
+        lastPreparedReplyCount = entry.preparedReplies.addCallback(callback);
+        chargeBytes(entry, REQUEST_OVERHEAD_BYTES);
+    }
+
+    private void markUrgent(PendingEntry entry) {
+        rounds.requestRound();
+        if (!entry.isUrgent) {
+            entry.isUrgent = true;
+            context.runInRound(proposeAction);
+        }
     }
 
     /** Like {@link #addCommitListener}, but lets a busy shard defer the proposal. */

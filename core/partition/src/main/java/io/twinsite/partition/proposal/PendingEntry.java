@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingEntry {
     private static final byte[] NO_PAYLOAD = {};
 
-    final List<CommitListener> listeners = new ArrayList<>();
+    final List<CommitListener> listeners = new ArrayList<>(2);
     final List<Effect.SetRecord> tableEffects = new ArrayList<>(0);
 
     /** What the entry is charged to the shard's memory. */
@@ -26,6 +26,10 @@ final class PendingEntry {
     boolean isUrgent;
 
     int documentEffectCount;
+
+    /** One of the listeners. */
+    @Nullable
+    PreparedReplies preparedReplies;
 
     private @Nullable ByteWriter effects;
     private byte[] payload = NO_PAYLOAD;
@@ -79,6 +83,7 @@ final class PendingEntry {
         effects = null;
         payload = NO_PAYLOAD;
         listeners.clear();
+        preparedReplies = null;
         tableEffects.clear();
     }
 }

@@ -1,8 +1,10 @@
 package io.twinsite.partition.proposal;
 
+import io.twinsite.model.Metadata;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Response.Failure;
+import io.twinsite.partition.api.WriteCallback;
 import io.twinsite.raft.ProposalOutcome;
 import io.twinsite.raft.ReadIndexCallback;
 import java.util.function.Consumer;
@@ -31,12 +33,8 @@ public final class Replies {
             if (activeState != null) {
                 activeState.addActiveRequests(-1);
             }
-            callback.accept(
-                    switch (outcome) {
-                        case COMMITTED -> response;
-                        case DISCARDED -> NOT_LEADER;
-                        case PENDING, UNKNOWN -> AMBIGUOUS;
-                    });
+            var failure = findFailure(outcome);
+            callback.accept(failure == null ? response : failure);
         }
     }
 
@@ -90,6 +88,20 @@ public final class Replies {
         var reply = new ConfirmedReply(callback, response);
         state.addCommitListener(reply);
         confirmLeadership(reply::completeEvent);
+    }
+
+    /** Like {@link #sendResult}, for a write or an import that has just stored {@code written}. */
+    public void sendWritten(WriteCallback callback, Metadata written, boolean imported) {
+        callback.prepareWrite(written, imported);
+        state.addPreparedReply(callback, /* isDeferrable= */ imported);
+    }
+
+    static @Nullable Failure findFailure(ProposalOutcome outcome) {
+        return switch (outcome) {
+            case COMMITTED -> null;
+            case DISCARDED -> NOT_LEADER;
+            case PENDING, UNKNOWN -> AMBIGUOUS;
+        };
     }
 
     /** Answers a request whose effects are in the open entry. */

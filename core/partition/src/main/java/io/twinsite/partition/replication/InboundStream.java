@@ -161,10 +161,7 @@ public final class InboundStream {
     private boolean tryStartLoad(MutationView mutation, Runnable onLoaded) {
         var key = mutation.getKey();
         var cached = findCachedMetadata(mutation);
-        var resolution = cached == null
-                ? null
-                : Resolution.resolveWrite(
-                        mutation.getVersion(), mutation.getVector(), cached.version(), cached.vector());
+        var resolution = cached == null ? null : mutation.resolveAgainst(cached);
         if (resolution != null && !needsRead(mutation, resolution)) {
             return false;
         }

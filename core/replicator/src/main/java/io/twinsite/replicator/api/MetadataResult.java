@@ -1,21 +1,14 @@
 package io.twinsite.replicator.api;
 
-import io.twinsite.model.Version;
-import io.twinsite.model.VersionVector;
+import io.twinsite.model.Metadata;
 
 /** The outcome of the replicator's metadata read. */
 public sealed interface MetadataResult {
     /** The expected CAS of a document that was not found. */
     long ABSENT_CAS = 0;
 
-    /** A document or tombstone. A store may reuse one instance for all its reads. */
-    non-sealed interface Found extends MetadataResult {
-        Version version();
-
-        VersionVector vector();
-
-        long cas();
-    }
+    /** A document or tombstone. A store may reuse one instance, and its metadata, for all its reads. */
+    record Found(Metadata metadata) implements MetadataResult {}
 
     /** The document is locked or has a queue. There is no version that could be compared by accident. */
     record Locked() implements MetadataResult {}

@@ -1,10 +1,9 @@
 package io.twinsite.replicator.receiver;
 
+import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.MalformedDataException;
+import io.twinsite.model.Metadata;
 import io.twinsite.model.MutationView;
-import io.twinsite.model.Resolution;
-import io.twinsite.model.Version;
-import io.twinsite.model.VersionVector;
 import io.twinsite.replicator.api.MetadataResult;
 import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.replicator.api.TargetStore;
@@ -57,10 +56,9 @@ final class ConflictResolver {
     private boolean tryResolveWrite(TargetStore target, MutationView write) {
         metadataReadCount++;
         return switch (target.readMetadata(write)) {
-            case MetadataResult.Found found ->
-                swapDecision(target, write, found.version(), found.vector(), found.cas());
-            case MetadataResult.NotFound() ->
-                swapDecision(target, write, Version.NONE, VersionVector.EMPTY, MetadataResult.ABSENT_CAS);
+            case MetadataResult.Found(var current) -> swapDecision(target, write, current);
+            case MetadataResult.NotFound() -> swapDecision(target, write, DocumentMetadata.ABSENT);
+
             case MetadataResult.Locked() -> {
                 deferWrite(target, write);
                 yield true;
@@ -68,14 +66,8 @@ final class ConflictResolver {
         };
     }
 
-    private static boolean swapDecision(
-            TargetStore target,
-            MutationView write,
-            Version targetVersion,
-            VersionVector targetVector,
-            long expectedCas) {
-        var resolution = Resolution.resolveWrite(write.getVersion(), write.getVector(), targetVersion, targetVector);
-        return target.compareAndSwap(write, expectedCas, resolution);
+    private static boolean swapDecision(TargetStore target, MutationView write, Metadata current) {
+        return target.compareAndSwap(write, current.cas(), write.resolveAgainst(current));
     }
 
     private void deferWrite(TargetStore target, MutationView write) {

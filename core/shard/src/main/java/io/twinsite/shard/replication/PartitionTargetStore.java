@@ -7,8 +7,6 @@ import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
 import io.twinsite.model.StreamOffer;
 import io.twinsite.model.StreamPosition;
-import io.twinsite.model.Version;
-import io.twinsite.model.VersionVector;
 import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.backlog.MissingBodies;
@@ -36,26 +34,8 @@ public final class PartitionTargetStore implements TargetStore {
     private final InboundAdmission admission;
     private final InboundThrottle throttle;
 
-    private final FoundMetadata found = new FoundMetadata();
-
-    private static final class FoundMetadata implements MetadataResult.Found {
-        final MetadataView metadata = new MetadataView();
-
-        @Override
-        public Version version() {
-            return metadata.version();
-        }
-
-        @Override
-        public VersionVector vector() {
-            return metadata.vector();
-        }
-
-        @Override
-        public long cas() {
-            return metadata.cas();
-        }
-    }
+    private final MetadataView foundMetadata = new MetadataView();
+    private final MetadataResult found = new MetadataResult.Found(foundMetadata);
 
     public PartitionTargetStore(Partition partition, BooleanSupplier hasDiskSpace, InboundThrottle throttle) {
         this.throttle = throttle;
@@ -140,7 +120,7 @@ public final class PartitionTargetStore implements TargetStore {
         if (metadata.cas() == Condition.LOCK_SENTINEL) {
             return LOCKED;
         }
-        found.metadata.copyFrom(metadata);
+        foundMetadata.copyFrom(metadata);
         return metadata.cas() == MetadataResult.ABSENT_CAS ? NOT_FOUND : found;
     }
 
