@@ -67,8 +67,12 @@ runs were starved of CPU, so they show no limit of the importer. Its event loop 
 | Failed writes evicted intact files | Their size and their blocks were counted | The file is truncated, or deleted if it is new |
 | Simulator seed 41009191: a gap, marked `coalesced` | We suspected its full disks, wrongly. A wiped site's rebuild applied 613 changes in one step, which exceeded the simulator's limit of 8 KiB per partition before the checker read them. The product's limit is 1 GiB | The checker also reads during a step, and still rejects every gap |
 
+An importer has 8,192 imports in flight. At saturation on a busy machine it fell behind, and then stayed at 0.36 imports per write: the feed's
+CAS was stale, so each import took a failure, a lookup and a second attempt. `bench` now runs one importer per generator thread there, which
+gave 1.95 on the same machine.
+
 ## Open
 
-- Saturation on an idle machine has not been measured with a delay of 0.
-- Partitions that another node leads are still polled, every 10 to 25 ms while they change. Their pages are stored bytes too.
+- Partitions that another node leads are still polled, every 10 to 25 ms while they change. Their pages are stored bytes too. The importer asks
+  each leader for its own, so polling is under 0.5% of the main job's CPU. Pushing takes 2.3% at saturation, three quarters of it off the shards.
 - A DCP producer can implement `ChangePusher.Subscription`. It must read bodies from the documents, and records have no collection ID or expiry time yet.

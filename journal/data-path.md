@@ -53,6 +53,23 @@ median, against a target of a third, and 4.6 KB allocated, against 2. The three 
 The nodes used only 6.2 to 7.7 of their 12 CPUs at saturation, so with 2,048 writes in flight per site the CPU no longer limits the rate. We suspect the one
 disk, which took 470 to 790 MB/s; that was not isolated.
 
+## The client port
+
+Shares of the nodes' CPU samples on the uniform profile, one run each. The second machine was busy, which makes batches larger, so part of the
+gain at 40,000 writes/s is not the code's.
+
+| Stage | Before, saturated | After | Before, 40,000/s | After |
+|---|--:|--:|--:|--:|
+| Encoding and sending responses | 3.9 | 2.5 | 9.8 | 6.1 |
+| Callbacks, with lookups and errors | 1.5 | 1.2 | 1.4 | 1.1 |
+
+- **Packets.** A pipelining client got about one packet per poll of its event loop. While the shard paces its rounds, a connection that was just
+  flushed now waits for the loop's next flush. A client with one request at a time is never that fast.
+- **Allocation.** Callbacks took 200 bytes per write, and are now reused. The lookup of `_vv.version` after a failed import built a JSON factory of
+  several kilobytes, 160 bytes per write. A feed reader that lags resized its chunk for each page, 220 bytes.
+- **Wrong guess.** The profile's 100 to 160 bytes per write in `/metrics` looked like a sampling error. On a virtual thread, `BufferedWriter` starts
+  small and grows by exactly each write, so one scrape allocated 8 MB.
+
 ## Decisions
 
 **A small write is no `Request`.** Letting `Update.Put` borrow a range of the batch would have kept one path. But six places keep a request: the admission queue, the load queue, the large-write queue, two guards and a lock's queue. One missed copy would store another client's bytes. `SmallWrite` is a separate type, so nothing can queue it. It executes only if it succeeds at once, through the same methods for the condition, the timestamp and the CAS, and otherwise becomes a request. `SmallWriteTest` requires identical log entries from both forms.
@@ -61,7 +78,8 @@ disk, which took 470 to 790 MB/s; that was not isolated.
 
 **One batch per event loop and shard, not per connection.** A fixed buffer for each connection's read would hold 128 MB for 8,192 connections with one request each. A new batch starts empty and grows, so a stalled shard holds only the bytes that were sent to it.
 
-**The callback is allocated, not pooled.** It is one object from the decoder to the response's bytes. A pooled one would be old, and each store of its key and response would take G1's write barrier. That is reasoned, not measured.
+**Each connection reuses its callbacks.** A reused one is old, so each store of a reference takes G1's write barrier. It therefore copies the response's
+numbers, and belongs to one connection, which it need not store again.
 
 **Entry arrays have a length, not padding.** Padding entries to size classes would have changed no signature, but it adds bytes to every WAL and link, and the disk limits the prototype.
 

@@ -30,6 +30,42 @@ Wrong guess: moving the signatures would suffice. A connection still costs the s
 
 Waiting for the pool also keeps the excess in the kernel's queue, where the handshake's 10 s timeout has not started. The first burst is slower because its code is not compiled.
 
+## CPU per request
+
+2 x 3 nodes of two shards take 1 KB upserts, 1,000 in flight per site: pipelined over 12 KV connections, or one at a time over 2,000 KV
+or HTTP connections. HTTP requests go to a random node, so two thirds are forwarded. The figures are µs of the nodes' CPU per write,
+from runs of 4 or 5 s on a machine that other jobs kept busy. Each row also has the other changes of its day, so compare within a row.
+
+| Design | Pipelined KV | Separate KV | HTTP |
+|---|--:|--:|--:|
+| A virtual thread per HTTP request, and an RPC with a thread and a packet per forwarded one | 44.5 | 67.9 | 275 |
+| HTTP on its event loop, forwarded between shards in batches of Smile; KV with one read buffer and one flush task per loop | 37.4 / 39.3 | 58.1 / 52.1 | 85.4 / 88.8 |
+| Puts and gets in a binary form, forwarded once per flush interval, and a write's result without the JSON mapper | 34.0 | 46.0 / 51.7 | 70.3 / 63.0 |
+
+With the last design, three alternating rounds gave 1.28 to 1.40 for separate over pipelined KV, and 1.32 to 1.47 for HTTP over separate KV.
+Both had to stay within 1.5. The remainder of the first is one `recv` and one `send` per request, about 10 µs on loopback, so that ratio
+rises whenever the pipelined cost falls.
+
+HTTP's 29 µs beyond KV in the second row, from the profile:
+
+| Stage | µs |
+|---|--:|
+| Smile | 5.4 |
+| Sending the forwarded frames; their reads, polls and wake-ups | 3.3; 4.0 |
+| Netty's codec, routing, authentication and the response's JSON | 10.7 |
+| The gateways | 1.6 |
+| The shards and the WAL, whose batches are smaller at the lower rate | 5.3 |
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| Which thread owns HTTP connections | Its own | On the shards, a 20 MiB response or a feed's encoding would delay commits, and a stalled shard would stop `/ready` |
+| Which connection forwards | The shard's, whose thread polls anyway | The RPC connection adds two hand-offs per direction, and carries the health probes |
+| Responses | Frames of their own, matched by ID | One RPC per batch would make all its requests wait for one lock |
+| Retries and large bodies | The blocking gateway repeats an attempt that had no effect | A second retry loop on the event loop |
+
+A connection repeats its `Authorization` header, so the last valid one is compared in constant time instead of hashed, while its user
+is unchanged. A get reads only the content record, as over KV.
+
 ## The limit
 
 It is now one connection per 64 KiB of heap. Each connection's private buffer allowance fell from 64 to 16 KiB, so that the allowances together stay within a quarter of the heap. 40,000 real connections were not tried, because the test machine allows 20,000 descriptors per process.

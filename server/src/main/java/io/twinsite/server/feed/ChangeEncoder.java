@@ -45,7 +45,10 @@ final class ChangeEncoder {
     private final ChangeView view = new ChangeView();
     private final StringBuilder cursorSuffix = new StringBuilder();
     private final byte[] digits = new byte[MAX_DIGIT_COUNT];
-    private final byte[] line = new byte[MAX_LINE_BYTES];
+
+    /** The second half is scratch space. */
+    private final byte[] line = new byte[2 * MAX_LINE_BYTES];
+
     private int lineBytes;
 
     ChangeEncoder(Set<Change.Kind> kinds) {
@@ -64,37 +67,36 @@ final class ChangeEncoder {
             ChangeCursor cursor = isLastLine ? page.nextCursor() : previousCursor;
             writeLineWithoutVersion(output, partition, cursor, lost.key(), "lost");
         }
-        int remainingCount = countLines(page);
+        int lastLineIndex = -1;
+        int prefixBytes = 0;
         for (ChangeRun run : page.runs()) {
             view.wrap(run.records());
             setCursorSuffix(run.start());
-            for (int index = 0; remainingCount > 0 && view.readNext(); index++) {
+            for (int index = 0; view.readNext(); index++) {
                 Change.Kind kind = run.getKind(index, view);
                 if (!isSelected(kind)) {
                     continue;
                 }
-                if (--remainingCount == 0) {
-                    startLine(partition, page.nextCursor());
-                } else if (run.start().scanEndSequence() == 0) {
+                if (run.start().scanEndSequence() == 0) {
                     startLine(partition, run.getSequence(index));
                 } else {
                     startLine(partition, run.getCursor(index));
                 }
+                prefixBytes = lineBytes;
                 appendChange(kind, run.isCoalesced(index, view));
+                lastLineIndex = output.writerIndex();
                 output.writeBytes(line, 0, lineBytes);
             }
         }
-    }
-
-    private int countLines(ChangePage page) {
-        int lineCount = 0;
-        for (ChangeRun run : page.runs()) {
-            view.wrap(run.records());
-            for (int index = 0; view.readNext(); index++) {
-                lineCount += isSelected(run.getKind(index, view)) ? 1 : 0;
-            }
+        if (lastLineIndex >= 0) {
+            // Which line is the last is known only now, so it is written again.
+            int suffixBytes = lineBytes - prefixBytes;
+            System.arraycopy(line, prefixBytes, line, MAX_LINE_BYTES, suffixBytes);
+            startLine(partition, page.nextCursor());
+            output.writerIndex(lastLineIndex)
+                    .writeBytes(line, 0, lineBytes)
+                    .writeBytes(line, MAX_LINE_BYTES, suffixBytes);
         }
-        return lineCount;
     }
 
     private void writeLineWithoutVersion(
@@ -197,6 +199,14 @@ final class ChangeEncoder {
     private int appendNumber(long value) {
         int offset = MAX_DIGIT_COUNT;
         long remainder = value;
+        // Each division waits for the previous one, and a timestamp has 19 digits.
+        for (; remainder >= 10_000; remainder /= 10_000) {
+            int group = (int) (remainder % 10_000);
+            digits[--offset] = (byte) ('0' + group % 10);
+            digits[--offset] = (byte) ('0' + group / 10 % 10);
+            digits[--offset] = (byte) ('0' + group / 100 % 10);
+            digits[--offset] = (byte) ('0' + group / 1000);
+        }
         do {
             digits[--offset] = (byte) ('0' + remainder % 10);
             remainder /= 10;

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes pushed pages to one response, on its connection's event loop. The response's own thread stays parked. */
 final class StreamSubscription implements ChangePusher.Subscription, AutoCloseable {
+    /** Covers a reader of the puts among an equal number of imports, so that its buffer need not grow. */
+    private static final int TYPICAL_BYTES_PER_CHANGE = 128;
+
     private final LineStream stream;
     private final ReadBudget budget;
     private final Map<Integer, ChangeCursor> returnedCursors = new ConcurrentHashMap<>();
@@ -45,13 +48,15 @@ final class StreamSubscription implements ChangePusher.Subscription, AutoCloseab
         if (!reservation.tryGrowTo(DocumentFeed.estimateLineBytes(changeCount))) {
             return null;
         }
-        return stream.pushLines(output -> encodePages(output, pages)).whenComplete((_, _) -> {
-            reservation.close();
-            if (!cursors.isEmpty()) {
-                returnedCursors.putAll(cursors);
-                returnSignal.release();
-            }
-        });
+        return stream.pushLines(
+                        output -> encodePages(output.ensureWritable(TYPICAL_BYTES_PER_CHANGE * changeCount), pages))
+                .whenComplete((_, _) -> {
+                    reservation.close();
+                    if (!cursors.isEmpty()) {
+                        returnedCursors.putAll(cursors);
+                        returnSignal.release();
+                    }
+                });
     }
 
     /** Waits up to {@code timeout} for partitions that are no longer pushed, and returns their cursors. */
