@@ -192,7 +192,7 @@ public final class MultiRaft {
         shard.durability.submitWrites(shard.getNowMillis());
         shard.peers.flush();
         shard.rounds.endTurn(shard.roundDeadlines.getSize());
-        shard.applyQueue.drainDueGroups(shard.getNowMillis(), delayedEntryApplier);
+        shard.applyQueue.drainDueGroups(shard.getNowMillis(), shard.rounds.isNearRound(), delayedEntryApplier);
     }
 
     /** Returns the monotonic time at which a round is due or late, or {@link RoundSchedule#NEVER}. Call it after a flush. */

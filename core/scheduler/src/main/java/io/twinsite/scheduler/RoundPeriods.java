@@ -36,6 +36,12 @@ final class RoundPeriods {
         return nowNanos - getPhaseNanos(nowNanos) + PERIOD_NANOS;
     }
 
+    /** Returns whether the period's rounds have normally committed, and the next ones are not imminent. */
+    boolean isBetweenRounds(long nowNanos) {
+        long phaseNanos = getPhaseNanos(nowNanos);
+        return phaseNanos >= PERIOD_NANOS * 3 / 8 && phaseNanos < PERIOD_NANOS * 7 / 8;
+    }
+
     long getSyncDelayNanos(long nowNanos) {
         return Math.max(0, SYNC_PHASE_NANOS - getPhaseNanos(nowNanos));
     }

@@ -120,6 +120,11 @@ public final class RoundSchedule {
                 || (spareBytes >= MAX_SPARE_BYTES && isRoundDue());
     }
 
+    /** Returns whether work of about 0.5 ms in this turn would delay a paced round, on this node or another. */
+    public boolean isNearRound() {
+        return isPaced && (awaitedGroupCount > 0 || !periods.isBetweenRounds(turnNanos));
+    }
+
     /** Returns how long a host may let input collect between two polls. */
     public long getPollIntervalNanos() {
         return isPaced && averageRequestsPerTick >= POLLING_REQUESTS_PER_TICK ? POLL_INTERVAL_NANOS : 0;

@@ -31,6 +31,11 @@ interface KvBackend {
     /** Returns the least nanoseconds between two flushes of a connection on {@code shardExecutor}, for use on that executor. */
     LongSupplier getFlushInterval(EventExecutor shardExecutor);
 
+    /** Runs {@code task} on the executor of the shard, in time for its next round. */
+    default void executeBeforeRound(int shardIndex, Runnable task) {
+        getShardExecutor(shardIndex).execute(task);
+    }
+
     /** Called on the executor of the shard. Keeps no reference to {@code batch}. */
     void submitBatch(int shardIndex, RequestBatch batch);
 

@@ -84,6 +84,11 @@ record NodeBackend(
     }
 
     @Override
+    public void executeBeforeRound(int shardIndex, Runnable task) {
+        services.shards().getRunner(shardIndex).executeBeforeRound(task);
+    }
+
+    @Override
     public void submitBatch(int shardIndex, RequestBatch batch) {
         services.shards().submitBatch(shardIndex, batch);
     }

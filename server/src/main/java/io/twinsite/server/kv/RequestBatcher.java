@@ -68,7 +68,7 @@ final class RequestBatcher {
         if (shardExecutor.inEventLoop()) {
             executeBatch(shardIndex, batch);
         } else {
-            shardExecutor.execute(() -> executeBatch(shardIndex, batch));
+            backend.executeBeforeRound(shardIndex, () -> executeBatch(shardIndex, batch));
         }
     }
 

@@ -111,6 +111,11 @@ public final class ShardRunner implements PeerListener {
         return shard.getScheduler().getRounds();
     }
 
+    /** Runs {@code task} on the event loop, in time for the next round. May be called from any thread. */
+    public void executeBeforeRound(Runnable task) {
+        turns.executeBeforeRound(task);
+    }
+
     ShardLatencies getLatencies() {
         return latencies;
     }
@@ -208,6 +213,7 @@ public final class ShardRunner implements PeerListener {
         shard.getScheduler().recordTurn(turnStartNanos - startNanos);
         latencies.recordNanos(Stage.SHARD_TURN, turnStartNanos - startNanos);
         turns.setTimer(shard.getNextTurnNanos(), timerTask);
+        turns.setRoundTime(getRounds().getNextRoundNanos());
         if (shard.hasPendingWork() && !isFlushScheduled) {
             isFlushScheduled = true;
             turns.scheduleTurnAfterPoll();

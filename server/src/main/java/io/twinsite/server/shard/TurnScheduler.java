@@ -13,12 +13,16 @@ final class TurnScheduler {
     /** The second turn sends what a sync during the first has made durable. */
     static final int MAX_QUEUED_TURNS_PER_POLL = 2;
 
+    /** A task that comes later than this before a round wakes the loop, so that its work does not delay the round. */
+    private static final long ROUND_LEAD_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+
     private final ShardEventLoop eventLoop;
     private final Runnable turn;
     private int queuedTurnCount;
     private long lastPollCount;
     private @Nullable Future<?> timer;
     private long timerNanos = RoundSchedule.NEVER;
+    private volatile long roundNanos = RoundSchedule.NEVER;
 
     TurnScheduler(ShardEventLoop eventLoop, Runnable turn) {
         this.eventLoop = eventLoop;
@@ -41,6 +45,29 @@ final class TurnScheduler {
     void scheduleTurnAfterPoll() {
         // Unlike a queued task, a scheduled one lets the loop poll its sockets first.
         var _ = eventLoop.schedule(turn, 0, TimeUnit.NANOSECONDS);
+    }
+
+    /** States that the timer will wake the loop by {@code nanos} for a round, unless that is {@link RoundSchedule#NEVER}. */
+    void setRoundTime(long nanos) {
+        roundNanos = nanos;
+    }
+
+    /** Runs {@code task} on the loop, which it wakes only if no timer does so in time for the round. Thread-safe. */
+    void executeBeforeRound(Runnable task) {
+        if (!isRoundAhead()) {
+            eventLoop.execute(task);
+            return;
+        }
+        eventLoop.lazyExecute(task);
+        if (!isRoundAhead()) {
+            // The round may have run just before the task was queued.
+            eventLoop.execute(() -> {});
+        }
+    }
+
+    private boolean isRoundAhead() {
+        long nanos = roundNanos;
+        return nanos != RoundSchedule.NEVER && System.nanoTime() + ROUND_LEAD_NANOS < nanos;
     }
 
     /** Replaces the timer with one that runs {@code action} at {@code deadlineNanos}, unless that is {@link RoundSchedule#NEVER}. */

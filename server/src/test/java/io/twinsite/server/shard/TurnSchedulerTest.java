@@ -64,6 +64,34 @@ class TurnSchedulerTest {
         assertThat(timerFired.get(1, TimeUnit.MINUTES)).isTrue();
     }
 
+    @Test
+    void runsTaskForLaterRoundWithoutPollOfItsOwn() throws Exception {
+        var ranTasks = new ArrayList<String>();
+        scheduler.setRoundTime(System.nanoTime() + TimeUnit.HOURS.toNanos(1));
+        long initialPollCount = eventLoop.submit(eventLoop::getPollCount).get();
+
+        for (int count = 0; count < 20; count++) {
+            scheduler.executeBeforeRound(() -> ranTasks.add("request"));
+            Thread.sleep(1);
+        }
+
+        assertThat(eventLoop.submit(ranTasks::size).get()).isEqualTo(20);
+        assertThat(eventLoop.submit(eventLoop::getPollCount).get() - initialPollCount)
+                .isLessThan(10);
+    }
+
+    @Test
+    void wakesLoopForTaskIfNoRoundIsAhead() throws Exception {
+        for (long roundNanos : new long[] {RoundSchedule.NEVER, System.nanoTime()}) {
+            var hasRun = new CompletableFuture<Boolean>();
+            scheduler.setRoundTime(roundNanos);
+
+            scheduler.executeBeforeRound(() -> hasRun.complete(true));
+
+            assertThat(hasRun.get(1, TimeUnit.MINUTES)).isTrue();
+        }
+    }
+
     // The queued task stands for the notification of a log sync that ended during the turn.
     private void runTurn() {
         if (++turnCount < MAX_TURN_COUNT) {

@@ -29,10 +29,10 @@ public final class ApplyQueue {
         }
     }
 
-    /** Removes one turn's share of the due groups, and passes each to {@code action}. */
-    public void drainDueGroups(long nowMillis, IntConsumer action) {
+    /** Removes one turn's share of the due groups, or only the overdue ones, and passes each to {@code action}. */
+    public void drainDueGroups(long nowMillis, boolean isOnlyOverdue, IntConsumer action) {
         for (int count = 0; groups.getSize() > 0; count++) {
-            long graceMillis = count < MAX_GROUPS_PER_TURN ? 0 : DELAY_MILLIS / 2;
+            long graceMillis = count < MAX_GROUPS_PER_TURN && !isOnlyOverdue ? 0 : DELAY_MILLIS / 2;
             if (nowMillis < dueMillis[groups.getFirst()] + graceMillis) {
                 return;
             }
