@@ -65,6 +65,12 @@
     </dependency>
     <dependency>
       <groupId>io.twinsite</groupId>
+      <artifactId>twinsite-storage-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.twinsite</groupId>
       <artifactId>twinsite-testing</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

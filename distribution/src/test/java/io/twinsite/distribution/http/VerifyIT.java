@@ -13,6 +13,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
+import io.twinsite.partition.state.EntryRecordParser;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.http.ApiPaths;
@@ -24,6 +25,10 @@ import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.disk.DataDirectory;
 import io.twinsite.storage.logstructured.LogStructuredEngine;
+import io.twinsite.storage.segment.SegmentDirectory;
+import io.twinsite.storage.segment.SharedLog;
+import io.twinsite.storage.wal.WalOptions;
+import io.twinsite.storage.wal.WalService;
 import io.twinsite.tools.api.ApiRequest;
 import java.util.List;
 import java.util.Map;
@@ -111,9 +116,15 @@ class VerifyIT {
         var config = NodeConfig.read(CLUSTER.getLocalCluster().getNodeConfigFile(NodeName.parse(EDITED_NODE)));
         var identity = new DataDirectory.Identity(config.clusterId(), EDITED_NODE, config.partitionCount());
         try (var directory = DataDirectory.open(config.dataDirectory(), identity);
+                var wal =
+                        new WalService(directory.getWalDirectory(), WalOptions.createDefault(config.shardCount(), 0));
                 var engine = new LogStructuredEngine(
                         directory.getEngineDirectory(),
-                        EngineOptions.createDefault(config.partitionCount(), config.shardCount()))) {
+                        EngineOptions.createDefault(config.partitionCount(), config.shardCount()),
+                        new SharedLog(
+                                wal.getLog(),
+                                new SegmentDirectory(directory.getWalDirectory()),
+                                new EntryRecordParser()))) {
             int partition = key.getPartition(config.partitionCount());
             ShardStorage shard = engine.getShard(partition % config.shardCount());
             PartitionStorage storage = shard.getPartition(partition);

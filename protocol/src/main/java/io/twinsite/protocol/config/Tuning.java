@@ -45,7 +45,7 @@ public record Tuning(
             /* clockSkewBound= */ Duration.ofSeconds(5),
             /* cacheSize= */ ByteSize.parse("1GiB"),
             /* walSize= */ ByteSize.parse("1GiB"),
-            /* walSegmentSize= */ ByteSize.parse("64MiB"),
+            /* walSegmentSize= */ ByteSize.parse("32MiB"),
             /* deadNodeReplacementDelay= */ Duration.ofMinutes(5),
             /* pinShards= */ false);
 

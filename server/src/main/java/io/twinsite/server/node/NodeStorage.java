@@ -1,6 +1,7 @@
 package io.twinsite.server.node;
 
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.partition.state.EntryRecordParser;
 import io.twinsite.protocol.config.Credentials;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.Tuning;
@@ -15,9 +16,14 @@ import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.disk.DataDirectory;
 import io.twinsite.storage.disk.FileVolume;
 import io.twinsite.storage.logstructured.LogStructuredEngine;
+import io.twinsite.storage.segment.Location;
+import io.twinsite.storage.segment.SegmentDirectory;
+import io.twinsite.storage.segment.SharedLog;
 import io.twinsite.storage.wal.WalOptions;
 import io.twinsite.storage.wal.WalScrubber;
 import io.twinsite.storage.wal.WalService;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -37,11 +43,13 @@ public final class NodeStorage {
     private final StorageEngine engine;
     private final SalvageDirectory salvage;
 
-    private NodeStorage(DataDirectory directory, NodeConfig config) {
+    /** If the engine is corrupt, {@code documentFileNames} receives the log's files that hold only its documents. */
+    private NodeStorage(DataDirectory directory, NodeConfig config, List<String> documentFileNames) {
         this.config = config;
         this.directory = directory;
         Tuning tuning = config.tuning();
-        int segmentBytes = Math.toIntExact(tuning.walSegmentSize().bytes());
+        // The index could not refer to the rest of a larger file.
+        int segmentBytes = (int) Math.min(tuning.walSegmentSize().bytes(), Location.MAX_SEGMENT_BYTES);
         diskMonitor = new DiskMonitor(
                 FileVolume.openReserve(config.dataDirectory().resolve("reserve")),
                 DiskReserve.forDisk(getTotalDiskBytes(), config.shardCount(), segmentBytes));
@@ -52,8 +60,11 @@ public final class NodeStorage {
             engine = new LogStructuredEngine(
                     directory.getEngineDirectory(),
                     EngineOptions.createDefault(config.partitionCount(), config.shardCount())
-                            .withCacheBytes(tuning.cacheSize().bytes()));
+                            .withCacheBytes(tuning.cacheSize().bytes()),
+                    new SharedLog(
+                            wal.getLog(), new SegmentDirectory(directory.getWalDirectory()), new EntryRecordParser()));
         } catch (CorruptionException e) {
+            wal.getLog().getSharedFiles().listRetiredFiles().forEach(file -> documentFileNames.add(file.getName()));
             wal.close();
             throw e;
         }
@@ -75,14 +86,15 @@ public final class NodeStorage {
                 new DataDirectory.Identity(config.clusterId(), config.name().toString(), config.partitionCount()));
         DirectoryMigration.migrateIfNeeded(directory, config, credentials);
         NodeConfig resolvedConfig = ShardCounts.resolveShardCount(config);
+        var documentFileNames = new ArrayList<String>();
         try {
-            return new NodeStorage(directory, resolvedConfig);
+            return new NodeStorage(directory, resolvedConfig, documentFileNames);
         } catch (CorruptionException e) {
             LOG.error(
                     "the engine is corrupt and will be rebuilt from the log or the other replicas: cause={}, moved_to={}",
                     e.getMessage(),
-                    directory.quarantineData());
-            return new NodeStorage(directory, resolvedConfig);
+                    directory.quarantineData(documentFileNames));
+            return new NodeStorage(directory, resolvedConfig, new ArrayList<>());
         }
     }
 

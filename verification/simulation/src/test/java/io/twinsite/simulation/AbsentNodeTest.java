@@ -154,7 +154,11 @@ class AbsentNodeTest {
                 .orElse(List.of());
     }
 
+    /** Omits the files that only hold documents. They have a segment ID in their names, as the prepared file has. */
     private static long getWalBytes(SimulatedNode node) {
-        return node.getDisks().walDisk().getUsedBytes();
+        long spareCount = node.getDisks().walDisk().listFiles().stream()
+                .filter(name -> !name.contains("-"))
+                .count();
+        return node.getProcess().getWalBytes() + (spareCount + 1) * WAL.segmentBytes();
     }
 }

@@ -54,7 +54,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Runs each kind of bulk work with empty page caches. A test fails with the stack of any read that blocks a shard. */
 class ColdReadTest {
     private static final int DOCUMENT_COUNT = 400;
-    /** Leaves too little garbage for a compaction, whose reads would count too. */
     private static final int IMPORT_COUNT = 24;
 
     private static final Duration TOMBSTONE_RETENTION = Duration.ofSeconds(60);
@@ -379,10 +378,9 @@ class ColdReadTest {
         assertThat(scenario.executeRequest(site, request)).isInstanceOf(Response.Written.class);
     }
 
-    /** Seals the open segments with other documents first. */
+    /** Lets the daily scrub seal the open segments first. */
     private void evictAllDocuments() {
-        int firstIndex = (int) sumStatuses(EAST, PartitionStatus::documentCount);
-        IntStream.range(firstIndex, firstIndex + 32).forEach(index -> scenario.putDocument(EAST, index));
+        listEnvironments().forEach(environment -> environment.skipTime(Duration.ofDays(1)));
         evictPages();
     }
 
@@ -395,9 +393,7 @@ class ColdReadTest {
     }
 
     private long countBackgroundReads() {
-        return listEnvironments()
-                .mapToLong(environment -> environment.getBackgroundReads().getCount())
-                .sum();
+        return listEnvironments().mapToLong(MemoryEnvironment::getLoadCount).sum();
     }
 
     private void createConflicts() {

@@ -82,8 +82,11 @@ class MergeScanSpaceTest {
         }
         scenario.waitUntilQuiescent();
         scheduler.runFor(Duration.ofSeconds(5));
-        cluster.getNodes(WEST).forEach(node -> node.getVolume().limitCapacity(FREE_BYTES));
-        scheduler.runFor(Duration.ofSeconds(5));
+        // The second limit takes the space that the nodes have freed in their logs.
+        for (int round = 0; round < 2; round++) {
+            cluster.getNodes(WEST).forEach(node -> node.getVolume().limitCapacity(FREE_BYTES));
+            scheduler.runFor(Duration.ofSeconds(5));
+        }
         assertThat(scheduler.getCoverage()).doesNotContainKey("disk.exhausted");
     }
 

@@ -34,7 +34,6 @@ import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.storage.ScanOrder;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -737,21 +736,9 @@ class RecordRepairTest {
     }
 
     private static void flipBit(SimulatedNode node, String target) {
-        var disk = node.getDisks().engine().segmentDisk();
-        int flipCount = 0;
-        try {
-            for (String name : disk.listFiles()) {
-                var file = disk.openFile(name);
-                String text = new String(file.readBytes(0, (int) file.getSizeBytes()), ISO_8859_1);
-                for (int index = text.indexOf(target); index >= 0; index = text.indexOf(target, index + 1)) {
-                    disk.flipBit(name, (long) index * Byte.SIZE);
-                    flipCount++;
-                }
-            }
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-        assertThat(flipCount).isPositive();
+        boolean isInSegment = node.getDisks().engine().segmentDisk().damageRecords(target);
+        boolean isInLog = node.getDisks().walDisk().damageRecords(target);
+        assertThat(isInSegment || isInLog).isTrue();
     }
 
     private Response acceptLoss() {

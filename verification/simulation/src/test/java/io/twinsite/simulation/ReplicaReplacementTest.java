@@ -121,7 +121,7 @@ class ReplicaReplacementTest {
 
         assertThat(expectedStatus.blockedCause()).isEqualTo(BlockedCause.DATA_DAMAGED);
         assertThat(getReplica(staleNode).getRaftStatus()).isEqualTo(expectedStatus);
-        assertThat(staleNode.getDisks().walDisk().getUsedBytes()).isLessThan(1 << 20);
+        assertThat(staleNode.getProcess().getWalBytes()).isLessThan(640 << 10);
     }
 
     /** Restarts the stale node behind the start of the others' logs, and returns their documents. */

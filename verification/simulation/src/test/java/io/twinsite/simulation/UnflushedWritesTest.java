@@ -30,7 +30,8 @@ class UnflushedWritesTest {
     final ScenarioCluster scenario = new ScenarioCluster(
             3,
             StoreSettings.DEFAULTS,
-            RaftSettings.createDefault(ScenarioCluster.PARTITION_COUNT),
+            // A node without spare space has a short log, so snapshots occur. They are scaled to the reserve.
+            new RaftSettings(ScenarioCluster.PARTITION_COUNT, 500, 4 << 20, 32 << 20, 16 << 10, 4, 256 << 10),
             new WalOptions(1, 64 << 10, 64),
             RESERVE_BYTES / 2);
 
@@ -40,18 +41,18 @@ class UnflushedWritesTest {
     @ParameterizedTest
     @EnumSource(Site.class)
     void acceptsDeletesAfterWritesFillDisksDuringSlowFlush(Site writingSite) {
-        // The WAL reaches its full size, so that later writes take no space before their flush.
+        // The WAL reaches its full size. It can free most of that, but only after a flush.
         sendPuts(EAST, 0, 1000);
         scheduler.runFor(Duration.ofSeconds(60));
         eastNodes.forEach(node -> node.getVolume().limitCapacity(RESERVE_BYTES * 5 / 4));
         setFlushStalled(true);
         sendPuts(writingSite, 1000, 1600);
+        assertThat(hasError(scenario.putDocument(EAST, 0), ErrorCode.DISK_FULL)).isTrue();
 
         setFlushStalled(false);
         scheduler.runFor(Duration.ofSeconds(10));
 
         assertThat(scheduler.getCoverage()).doesNotContainKey("disk.exhausted");
-        assertThat(hasError(scenario.putDocument(EAST, 0), ErrorCode.DISK_FULL)).isTrue();
         var delete = new Request.Write(ScenarioCluster.createKey(0), new Update.Delete(), Condition.NONE);
         assertThat(scenario.executeRequest(EAST, delete)).isInstanceOf(Response.Written.class);
     }

@@ -85,7 +85,9 @@ public final class DiskMonitor {
     public SpaceLevel pollLevel(WriteAheadLog wal, StorageEngine engine) {
         // Read before the free space, so that a flush that ends in between counts twice rather than not at all.
         long unflushedBytes = engine.getUnflushedBytes();
-        reclaimableBytes = wal.getReclaimableBytes();
+        // The log stops counting a segment at once, and garbage collection frees it afterwards.
+        boolean isReclaiming = level == SpaceLevel.AVAILABLE && reclamationPollCount > 0;
+        reclaimableBytes = Math.max(wal.getReclaimableBytes(), isReclaiming ? reclaimableBytes : 0);
         long allocatedBytes = volume.getPreallocatedBytes();
         long freeBytes = volume.getUsableBytes() + allocatedBytes;
         long targetBytes = reserve.computeAllocationBytes(freeBytes, allocatedBytes);
@@ -95,21 +97,27 @@ public final class DiskMonitor {
         SpaceLevel newLevel = selectLevel(freeBytes, unflushedBytes);
         level = newLevel;
         headroomBytes = Math.max(0, freeBytes - unflushedBytes - reserve.getThresholdBytes(SpaceLevel.EXHAUSTED));
-        wal.setSpaceScarce(newLevel != SpaceLevel.AVAILABLE);
-        engine.setFreeSpace(
-                new FreeSpace(Math.max(0, freeBytes - targetBytes - unflushedBytes), newLevel != SpaceLevel.AVAILABLE));
+        // The space that counts as free must be freed at once.
+        boolean isScarce = newLevel != SpaceLevel.AVAILABLE || reclamationPollCount > 0;
+        wal.setSpaceScarce(isScarce);
+        engine.setFreeSpace(new FreeSpace(Math.max(0, freeBytes - targetBytes - unflushedBytes), isScarce));
         measureFilesIfDue(wal, engine, applyInjectedFault(freeBytes));
         wal.setRetentionSpace(new RetentionSpace(
                 applyInjectedFault(freeBytes) - unflushedBytes - reserve.getRetentionThresholdBytes(), engineBytes));
         return newLevel;
     }
 
-    /** The log yields well before the reserve, unless another program takes the space at once. */
+    /**
+     * The log yields well before the reserve, unless another program takes the space at once. Freeing it takes copies and
+     * flushes, which need the rest of the reserve.
+     */
     private SpaceLevel selectLevel(long freeBytes, long unflushedBytes) {
         SpaceLevel measured = reserve.selectLevel(applyInjectedFault(freeBytes), unflushedBytes, level);
         reclamationPollCount =
                 measured == SpaceLevel.AVAILABLE ? 0 : Math.min(reclamationPollCount, MAX_RECLAMATION_POLL_COUNT) + 1;
-        return measured == SpaceLevel.EXHAUSTED || reclamationPollCount > MAX_RECLAMATION_POLL_COUNT
+        return level != SpaceLevel.AVAILABLE
+                        || measured.isAtLeast(SpaceLevel.CRITICAL)
+                        || reclamationPollCount > MAX_RECLAMATION_POLL_COUNT
                 ? measured
                 : reserve.selectLevel(applyInjectedFault(addReclaimableBytes(freeBytes)), unflushedBytes, level);
     }
@@ -125,7 +133,7 @@ public final class DiskMonitor {
             measuredFreeBytes = freeBytes;
             engineBytes = engine.getDiskBytes();
             // The sum overflows on a volume that reports unlimited space.
-            capacityBytes = Math.max(freeBytes, freeBytes + engineBytes + wal.getDiskBytes());
+            capacityBytes = Math.max(freeBytes, freeBytes + engineBytes + wal.getDiskBytes() - wal.getLiveBytes());
         }
     }
 

@@ -16,8 +16,8 @@ public record DiskReserve(long reserveBytes, long preallocatedBytes) {
 
     private static final long PREALLOCATED_FLUSH_BYTES = 64L << 20;
 
-    /** A start needs two new log segments, and a running node two more before it recycles them. */
-    private static final int PREALLOCATED_WAL_SEGMENT_COUNT = 4;
+    /** Half is for a start. A running node adds three log segments before it has one without documents to recycle. */
+    private static final int PREALLOCATED_WAL_SEGMENT_COUNT = 8;
 
     /** A level ends this fraction above the threshold at which it began, so that leaderships do not oscillate. */
     private static final int HYSTERESIS_DIVISOR = 16;

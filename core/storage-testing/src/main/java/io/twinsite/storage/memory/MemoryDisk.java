@@ -91,6 +91,15 @@ public final class MemoryDisk implements Disk, SegmentDisk {
         getFile(name).flipBit(bitIndex);
     }
 
+    /** Applies {@link RecordDamage#flipBits} to every file, and returns whether one contained {@code text}. */
+    public boolean damageRecords(String text) {
+        boolean isFound = false;
+        for (var file : files.entrySet()) {
+            isFound |= file.getValue().replaceBytes(content -> RecordDamage.flipBits(file.getKey(), content, text));
+        }
+        return isFound;
+    }
+
     /**
      * Returns the disk after a power loss, without injected failures: a prefix of the unsynced directory changes
      * survives, and of each file's unsynced sectors none, all or a random subset.
@@ -122,7 +131,7 @@ public final class MemoryDisk implements Disk, SegmentDisk {
     }
 
     /** Removes the mappings of a process that exited while it opened its engine. */
-    void removeAllMappings() {
+    public void removeAllMappings() {
         files.values().forEach(MemoryFile::removeAllMappings);
     }
 

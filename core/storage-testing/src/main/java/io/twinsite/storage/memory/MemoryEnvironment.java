@@ -40,12 +40,15 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
 
     private final EventLoop loop;
     private final EngineDisks disks;
+    private final MemoryDisk logDisk;
     private final LongSummaryStatistics backgroundReads = new LongSummaryStatistics();
     private final List<Throwable> blockingReads = new ArrayList<>();
     private long clockOffsetNanos;
     private long prefetchCount;
     private @Nullable Path scrubProgressFile;
+    private long loadCount;
     private boolean isInTask;
+    private boolean isCollectingGarbage;
 
     private boolean isStopped;
     private boolean isPaused;
@@ -60,6 +63,12 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     }
 
     public MemoryEnvironment(EventLoop loop, EngineDisks disks) {
+        this(loop, disks, new MemoryDisk());
+    }
+
+    /** The engine also maps the files of {@code logDisk}. */
+    public MemoryEnvironment(EventLoop loop, EngineDisks disks, MemoryDisk logDisk) {
+        this.logDisk = logDisk;
         this.loop = loop;
         this.disks = disks;
     }
@@ -82,6 +91,7 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     public void setReadsSlow(boolean areSlow) {
         areReadsSlow = areSlow;
         disks.segmentDisk().setEvictingPages(areSlow);
+        logDisk.setEvictingPages(areSlow);
     }
 
     /** Empties the page cache of the segments and the store. A read that then misses it is recorded. */
@@ -94,17 +104,24 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
         LongConsumer listener = byteCount -> {
             if (isInTask) {
                 backgroundReads.accept(byteCount);
+                loadCount += isCollectingGarbage ? 0 : 1;
             } else {
                 onBlockingRead.run();
             }
         };
         disks.segmentDisk().evictPages(listener);
+        logDisk.evictPages(listener);
         disks.store().evictValues(listener);
     }
 
     /** Returns the sizes of the background tasks' reads of evicted data. */
     public LongSummaryStatistics getBackgroundReads() {
         return backgroundReads;
+    }
+
+    /** Returns the number of {@link #getBackgroundReads} that are not those of garbage collection or the scrub. */
+    public long getLoadCount() {
+        return loadCount;
     }
 
     /** Returns the stack of each read of evicted data outside a background task, since the previous call. */
@@ -232,12 +249,15 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
             return;
         }
         isInTask = true;
+        boolean wasCollectingGarbage = isCollectingGarbage;
+        isCollectingGarbage = threadName.equals("engine-gc");
         try {
             task.run();
         } catch (TaskKilledError _) {
             // The disks keep whatever the task had written.
         } finally {
             isInTask = false;
+            isCollectingGarbage = wasCollectingGarbage;
         }
         if (pendingFailure != null) {
             pendingFailure.run();

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** A file of a {@link MemoryDisk}, with an undo record for each unsynced sector. */
@@ -75,7 +76,10 @@ final class MemoryFile implements DiskFile, SegmentFile {
         }
         prepareSectors(start, end);
         buffer.get(content, start, end - start);
-        updateMappings();
+        for (MemoryMapping mapping : mappings) {
+            mapping.updateContent(content, start, end);
+            mapping.markCached(start, end);
+        }
     }
 
     @Override
@@ -105,6 +109,14 @@ final class MemoryFile implements DiskFile, SegmentFile {
     void flipBit(long bitIndex) {
         content[(int) (bitIndex / Byte.SIZE)] ^= (byte) (1 << (bitIndex % Byte.SIZE));
         updateMappings();
+    }
+
+    /** Returns whether {@code changeFinder} has returned a new value for any position. */
+    boolean replaceBytes(Function<byte[], SortedMap<Integer, Byte>> changeFinder) {
+        SortedMap<Integer, Byte> changes = changeFinder.apply(content);
+        changes.forEach((position, value) -> content[position] = value);
+        updateMappings();
+        return !changes.isEmpty();
     }
 
     void failSector(long position) {
@@ -177,7 +189,7 @@ final class MemoryFile implements DiskFile, SegmentFile {
     }
 
     private void updateMappings() {
-        mappings.forEach(mapping -> mapping.updateContent(content));
+        mappings.forEach(mapping -> mapping.updateContent(content, 0, content.length));
     }
 
     private void revertSectors(byte[] target, BooleanSupplier isSectorLost) {

@@ -66,6 +66,10 @@ final class MemoryMapping implements SegmentMapping {
         arena.close();
     }
 
+    void markCached(int fromOffset, int toOffset) {
+        evictedBytes.clear(fromOffset, toOffset);
+    }
+
     void evictPages() {
         evictedBytes.set(0, (int) data.byteSize());
     }
@@ -76,7 +80,11 @@ final class MemoryMapping implements SegmentMapping {
                 && !evictedBytes.get((int) fromOffset, (int) toOffset).isEmpty();
     }
 
-    void updateContent(byte[] content) {
-        MemorySegment.copy(MemorySegment.ofArray(content), 0, data, 0, Math.min(content.length, data.byteSize()));
+    /** Shows a range of {@code content}. */
+    void updateContent(byte[] content, int fromOffset, int toOffset) {
+        long byteCount = Math.min(toOffset, data.byteSize()) - fromOffset;
+        if (byteCount > 0) {
+            MemorySegment.copy(MemorySegment.ofArray(content), fromOffset, data, fromOffset, byteCount);
+        }
     }
 }

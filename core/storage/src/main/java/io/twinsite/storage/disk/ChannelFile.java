@@ -1,5 +1,6 @@
 package io.twinsite.storage.disk;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -11,8 +12,8 @@ import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes through one channel, which may bypass the page cache, and reads through another, which uses it. */
-record ChannelFile(Path path, FileChannel writeChannel, FileChannel readChannel) implements DiskFile {
+/** A file with two channels. {@code directChannel} bypasses the page cache if the file system allows that. */
+record ChannelFile(Path path, FileChannel channel, FileChannel directChannel) implements DiskFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChannelFile.class);
 
     /** Also bounds the temporary direct buffer that the JDK caches for each reading thread. */
@@ -20,7 +21,7 @@ record ChannelFile(Path path, FileChannel writeChannel, FileChannel readChannel)
 
     @Override
     public long getSizeBytes() throws IOException {
-        return readChannel.size();
+        return channel.size();
     }
 
     @Override
@@ -35,7 +36,7 @@ record ChannelFile(Path path, FileChannel writeChannel, FileChannel readChannel)
         int offset = 0;
         while (offset < length) {
             var buffer = ByteBuffer.wrap(bytes, offset, Math.min(length - offset, MAX_READ_BYTES));
-            int byteCount = readChannel.read(buffer, position + offset);
+            int byteCount = channel.read(buffer, position + offset);
             if (byteCount < 0) {
                 break;
             }
@@ -45,13 +46,26 @@ record ChannelFile(Path path, FileChannel writeChannel, FileChannel readChannel)
     }
 
     @Override
+    public void readUncached(long position, ByteBuffer target) throws IOException {
+        directChannel.read(target, position);
+        if (target.hasRemaining()) {
+            throw new EOFException("short read: file=%s, position=%d".formatted(path, position));
+        }
+    }
+
+    @Override
     public Future<?> prefetchRange(long fromPosition, long toPosition) {
         return runInBackground(() -> cacheRange(fromPosition, toPosition));
     }
 
     @Override
     public Future<?> evictPages() {
-        return runInBackground(() -> PageCache.evictFile(path));
+        return runInBackground(this::evictPagesNow);
+    }
+
+    @Override
+    public void evictPagesNow() {
+        PageCache.evictFile(path);
     }
 
     private static Future<?> runInBackground(Runnable task) {
@@ -63,7 +77,7 @@ record ChannelFile(Path path, FileChannel writeChannel, FileChannel readChannel)
         try (var arena = Arena.ofConfined()) {
             ByteBuffer buffer = arena.allocate(MAX_READ_BYTES).asByteBuffer();
             for (long position = fromPosition; position < toPosition; position += MAX_READ_BYTES) {
-                readChannel.read(buffer.clear().limit((int) Math.min(MAX_READ_BYTES, toPosition - position)), position);
+                channel.read(buffer.clear().limit((int) Math.min(MAX_READ_BYTES, toPosition - position)), position);
             }
         } catch (IOException exception) {
             // The file may have been recycled. A read that needs the data reports any other failure.
@@ -73,26 +87,35 @@ record ChannelFile(Path path, FileChannel writeChannel, FileChannel readChannel)
 
     @Override
     public void writeBlocks(long position, ByteBuffer buffer) throws IOException {
+        writeFully(channel, position, buffer);
+    }
+
+    @Override
+    public void writeUncached(long position, ByteBuffer buffer) throws IOException {
+        writeFully(directChannel, position, buffer);
+    }
+
+    private static void writeFully(FileChannel target, long position, ByteBuffer buffer) throws IOException {
         long nextPosition = position;
         while (buffer.hasRemaining()) {
-            nextPosition += writeChannel.write(buffer, nextPosition);
+            nextPosition += target.write(buffer, nextPosition);
         }
     }
 
     @Override
     public void truncateTo(long sizeBytes) throws IOException {
-        writeChannel.truncate(sizeBytes);
+        channel.truncate(sizeBytes);
     }
 
     @Override
     public void syncData() throws IOException {
-        writeChannel.force(false);
+        channel.force(false);
     }
 
     @Override
     public void close() throws IOException {
-        try (readChannel) {
-            writeChannel.close();
+        try (directChannel) {
+            channel.close();
         }
     }
 }

@@ -126,14 +126,18 @@ public final class DataDirectory implements AutoCloseable {
      * Atomically replaces the closed engine with an empty directory. Only the most recently
      * quarantined data is kept.
      *
+     * @param walFileNames the files of the log's directory that belong to the engine, and follow it
      * @return the new location of the old data
      */
-    public Path quarantineData() {
+    public Path quarantineData(List<String> walFileNames) {
         Path quarantine = root.resolve(QUARANTINED_DATA);
         try {
             Directories.deleteRecursively(quarantine);
             Files.move(getEngineDirectory(), quarantine, StandardCopyOption.ATOMIC_MOVE);
             createDataDirectories();
+            for (String name : walFileNames) {
+                Files.move(getWalDirectory().resolve(name), quarantine.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            }
             return quarantine;
         } catch (IOException exception) {
             throw new StorageException("cannot quarantine data: data_directory=" + root, exception);

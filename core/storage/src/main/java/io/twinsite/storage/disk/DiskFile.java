@@ -17,14 +17,27 @@ public interface DiskFile extends Closeable {
         System.arraycopy(readBytes(position, length), 0, target, 0, length);
     }
 
+    /** Fills the aligned {@code target} from the device, not from the page cache. */
+    default void readUncached(long position, ByteBuffer target) throws IOException {
+        target.put(readBytes(position, target.remaining()));
+    }
+
     /** Starts caching a range that will be read soon. */
     Future<?> prefetchRange(long fromPosition, long toPosition);
 
     /** Starts freeing the file's cached pages. */
     Future<?> evictPages();
 
-    /** Writes the remaining bytes of {@code buffer}, which came from {@link Disk#allocateWriteBuffer}. */
+    /** Like {@link #evictPages}, on the calling thread. */
+    default void evictPagesNow() {}
+
+    /** Writes the remaining bytes of {@code buffer}, which came from {@link Disk#allocateWriteBuffer}, and caches them. */
     void writeBlocks(long position, ByteBuffer buffer) throws IOException;
+
+    /** Like {@link #writeBlocks}, for bytes that nothing will read. */
+    default void writeUncached(long position, ByteBuffer buffer) throws IOException {
+        writeBlocks(position, buffer);
+    }
 
     /** Shortens the file if it is longer than {@code sizeBytes}. */
     void truncateTo(long sizeBytes) throws IOException;

@@ -17,13 +17,13 @@ public final class FileDisk implements Disk {
     private static final int WRITE_BUFFER_BYTES = 1 << 20;
 
     private final Path directory;
-    private final Set<OpenOption> writeOptions;
+    private final Set<OpenOption> directOptions;
 
     /** Opens the existing {@code directory}. */
     public FileDisk(Path directory) throws IOException {
         this.directory = directory;
-        this.writeOptions =
-                DirectIo.addOptionIfSupported(directory, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        this.directOptions =
+                DirectIo.addOptionIfSupported(directory, StandardOpenOption.READ, StandardOpenOption.WRITE);
     }
 
     @Override
@@ -41,7 +41,10 @@ public final class FileDisk implements Disk {
     @Override
     public DiskFile openFile(String name) throws IOException {
         Path path = directory.resolve(name);
-        return new ChannelFile(path, FileChannel.open(path, writeOptions), FileChannel.open(path));
+        return new ChannelFile(
+                path,
+                FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                FileChannel.open(path, directOptions));
     }
 
     @Override

@@ -129,6 +129,7 @@ public final class BufferedShard implements ShardStorage {
     @Override
     public void tick(long monotonicNanos, IntConsumer flushListener) {
         store.throwIfFailed();
+        backend.tick();
         readScope.expireLoads(monotonicNanos);
         changeStore.tick(monotonicNanos);
         store.getDamage()

@@ -13,6 +13,9 @@ import java.util.function.BooleanSupplier;
 public interface DocumentBackend {
     Documents openDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes);
 
+    /** Called at the start of each tick of the shard. */
+    default void tick() {}
+
     /** Returns whether the backend's background work waits for a flush. Throws if that work failed. */
     default boolean isFlushAwaited() {
         return false;

@@ -125,9 +125,8 @@ final class GarbageCollector {
     }
 
     private void sealOpenSegments(CompactionPlanner planner) {
-        List<Segment> open = segments.listSegments().stream()
-                .filter(segment -> !segment.isSealed())
-                .toList();
+        List<Segment> open =
+                segments.listSegments().stream().filter(Segment::isBuffered).toList();
         for (Segment segment : planner.selectSegmentsToSeal(open)) {
             segment.requestSeal();
             // Makes every shard flush, even an idle one.

@@ -21,11 +21,15 @@ import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.segment.Location;
+import io.twinsite.storage.segment.LogSegment;
+import io.twinsite.storage.segment.LogSegments;
 import io.twinsite.storage.segment.Prefetcher;
+import io.twinsite.storage.segment.RecordLocator;
 import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentAppender;
 import io.twinsite.storage.segment.SegmentDisk;
 import io.twinsite.storage.segment.SegmentTable;
+import io.twinsite.storage.segment.SharedLog;
 import io.twinsite.storage.segment.SnapshotFiles;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -34,8 +38,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps documents in segment files and their index in index files. RocksDB holds everything else, and commits each flush. */
+/** Keeps documents in the log and in segment files, and their index in index files. RocksDB holds everything else, and commits each flush. */
 public final class LogStructuredEngine implements StorageEngine {
     private static final int STORE_READ_THREAD_COUNT = 8;
     private static final byte[] SEED_KEY = new KeySpace(0, KeySpace.FINGERPRINT_SEED).getStartKey();
@@ -45,6 +50,7 @@ public final class LogStructuredEngine implements StorageEngine {
     private final EngineEnvironment environment;
     private final KeyValueStore store;
     private final SegmentTable segments;
+    private final @Nullable LogSegments logSegments;
     private final IndexFiles indexFiles;
     private final SnapshotFiles snapshotFiles;
     private final ChangeFiles changeFiles;
@@ -56,6 +62,11 @@ public final class LogStructuredEngine implements StorageEngine {
      *
      * @throws CorruptionException if the store is damaged or missing
      */
+    public LogStructuredEngine(Path directory, EngineOptions options, SharedLog log) {
+        this(new FileEnvironment(directory, options), options, Location.MAX_SEGMENT_BYTES, log);
+    }
+
+    /** Opens or creates an engine without a log, which copies every record. */
     public LogStructuredEngine(Path directory, EngineOptions options) {
         this(new FileEnvironment(directory, options), options, Location.MAX_SEGMENT_BYTES);
     }
@@ -64,8 +75,13 @@ public final class LogStructuredEngine implements StorageEngine {
         this(new FileEnvironment(directory, options), options, segmentBytes);
     }
 
+    LogStructuredEngine(EngineEnvironment environment, EngineOptions options, int segmentBytes) {
+        this(environment, options, segmentBytes, null);
+    }
+
     /** Opens or creates the engine in {@code environment}, with segments that are full at {@code segmentBytes}. */
-    public LogStructuredEngine(EngineEnvironment environment, EngineOptions options, int segmentBytes) {
+    public LogStructuredEngine(
+            EngineEnvironment environment, EngineOptions options, int segmentBytes, @Nullable SharedLog log) {
         this.environment = environment;
         try {
             store = addResource(environment.openStore());
@@ -73,6 +89,7 @@ public final class LogStructuredEngine implements StorageEngine {
             var diskLimiter = new DiskLimiter(environment.getClock());
             snapshotFiles = new SnapshotFiles(disk, diskLimiter, environment.createExecutor("engine-snapshot", 1));
             segments = addResource(new SegmentTable(disk, diskLimiter));
+            logSegments = log == null ? null : new LogSegments(segments, log, diskLimiter);
             indexFiles = new IndexFiles(environment.openIndexDisk(), diskLimiter);
             changeFiles =
                     new ChangeFiles(environment.openChangeDisk(), ChangeRetention.createDefault(options.shardCount()));
@@ -173,6 +190,7 @@ public final class LogStructuredEngine implements StorageEngine {
             var backend = new SegmentBackend(
                     shardIndex,
                     shared,
+                    logSegments == null ? RecordLocator.NONE : logSegments.createLocator(shardIndex),
                     addResource(new SegmentAppender(segments, segmentBytes)),
                     addResource(new IndexFlusher(indexFiles, shardIndexes, options.flushBytes())),
                     readScope);
@@ -187,6 +205,9 @@ public final class LogStructuredEngine implements StorageEngine {
                     readScope,
                     storeThreads);
             shards.add(shard);
+        }
+        if (logSegments != null) {
+            logSegments.attachToLog();
         }
         environment.startLoop("engine-gc", shared.garbageCollector()::runRound);
         return shared.garbageCollector();
@@ -210,9 +231,12 @@ public final class LogStructuredEngine implements StorageEngine {
     }
 
     private byte[] createSeed() {
-        if (!segments.listSegments().isEmpty()) {
-            throw new CorruptionException("the engine has segments but no index: segmentCount="
-                    + segments.listSegments().size());
+        // The log outlives an engine that was quarantined.
+        long segmentCount = segments.listSegments().stream()
+                .filter(segment -> !(segment instanceof LogSegment))
+                .count();
+        if (segmentCount > 0) {
+            throw new CorruptionException("the engine has segments but no index: segmentCount=" + segmentCount);
         }
         byte[] seed = new byte[2 * Long.BYTES];
         environment.getRandom().nextBytes(seed);

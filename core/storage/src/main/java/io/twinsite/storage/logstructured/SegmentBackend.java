@@ -23,6 +23,7 @@ import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.RecordCodec;
+import io.twinsite.storage.segment.RecordLocator;
 import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentAppender;
 import java.util.List;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentBackend implements DocumentBackend {
     private final int shardIndex;
     private final SharedComponents shared;
+    private final RecordLocator locator;
     private final SegmentAppender appender;
 
     private final IndexUpdateQueue updateQueue;
@@ -45,12 +47,14 @@ final class SegmentBackend implements DocumentBackend {
     SegmentBackend(
             int shardIndex,
             SharedComponents shared,
+            RecordLocator locator,
             SegmentAppender appender,
             IndexFlusher indexFlusher,
             ReadScope readScope) {
         this.loader = new DocumentLoader(shared, readScope);
         this.shardIndex = shardIndex;
         this.shared = shared;
+        this.locator = locator;
         this.appender = appender;
         this.indexFlusher = indexFlusher;
         this.updateQueue = new IndexUpdateQueue(shared.indexes());
@@ -59,6 +63,12 @@ final class SegmentBackend implements DocumentBackend {
     @Override
     public Documents openDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes) {
         return new SegmentDocuments(partition, unflushedBytes);
+    }
+
+    // The log may release a segment after this call, and the live bytes of a sealed segment must never grow.
+    @Override
+    public void tick() {
+        updateQueue.applyQueuedEntries();
     }
 
     @Override
@@ -195,13 +205,23 @@ final class SegmentBackend implements DocumentBackend {
 
         @Override
         public void putEncoded(RecordView record) {
+            putRecord(record, Location.NONE);
+        }
+
+        // A full node copies, so that the log can recycle its few segments without waiting for their compaction.
+        @Override
+        public void putLogged(RecordView record, long logIndex) {
+            putRecord(record, isSpaceScarce() ? Location.NONE : locator.locateRecord(record, logIndex));
+        }
+
+        private void putRecord(RecordView record, long logLocation) {
             if (record.getPartition() != partition) {
                 throw new IllegalArgumentException("the record belongs to another partition: partition=%d, expected=%d"
                         .formatted(record.getPartition(), partition));
             }
             unflushedBytes.addBytes(record.getRecordBytes());
             summaryKey = null;
-            long location = appender.appendRecord(record);
+            long location = logLocation == Location.NONE ? appender.appendRecord(record) : logLocation;
             updateQueue.enqueueRecord(
                     partition, reader.computeFingerprint(record), location, record.hasContent(), record);
         }

@@ -7,6 +7,7 @@ import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.index.RecordMoves;
 import io.twinsite.storage.segment.ImportMerger;
 import io.twinsite.storage.segment.Location;
+import io.twinsite.storage.segment.LogSegment;
 import io.twinsite.storage.segment.NativeMemory;
 import io.twinsite.storage.segment.RecordCodec;
 import io.twinsite.storage.segment.Segment;
@@ -138,6 +139,9 @@ final class SegmentCompactor implements AutoCloseable {
     }
 
     boolean startsSorted(Segment segment) {
+        if (segment instanceof LogSegment) {
+            return false;
+        }
         segment.loadPrefix(ORDER_SAMPLE_BYTES, readBuffer);
         long previousRank = 0;
         int offset = 0;
@@ -251,7 +255,7 @@ final class SegmentCompactor implements AutoCloseable {
 
     private void restoreVersionState(int partition, long location) {
         Segment source = segments.getSegment(location);
-        if (source.isRecovered()) {
+        if (source.mayLackVersionState()) {
             indexes.get(partition).restoreVersionState(location, codec.viewStoredHead(source, location));
         }
     }
@@ -259,19 +263,26 @@ final class SegmentCompactor implements AutoCloseable {
     private List<RecordMoves> listRecords(Segment source) {
         source.loadPrefix(source.getFileBytes(), readBuffer);
         List<RecordMoves> records = createMovesPerPartition();
+        if (source instanceof LogSegment logSegment) {
+            logSegment.forEachRecord((record, offset) -> addRecord(records, source, offset, record));
+            return records;
+        }
         int offset = 0;
         while (offset <= source.getLastRecordOffset()) {
             RecordView record = viewHeadIfIntact(source, offset);
             if (record == null) {
                 break;
             }
-            int recordBytes = record.getRecordBytes();
-            long location = Location.encodeLocation(source.getId(), offset, recordBytes);
-            records.get(record.getPartition()).addRecord(ScanOrder.getPosition(record), location);
-            offset += recordBytes;
-            dutyCycle.pauseIfDue();
+            addRecord(records, source, offset, record);
+            offset += record.getRecordBytes();
         }
         return records;
+    }
+
+    private void addRecord(List<RecordMoves> records, Segment source, int offset, RecordView record) {
+        long location = Location.encodeLocation(source.getId(), offset, record.getRecordBytes());
+        records.get(record.getPartition()).addRecord(ScanOrder.getPosition(record), location);
+        dutyCycle.pauseIfDue();
     }
 
     private @Nullable RecordView viewHeadIfIntact(Segment segment, int offset) {

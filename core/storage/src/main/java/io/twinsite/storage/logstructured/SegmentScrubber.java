@@ -8,6 +8,7 @@ import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.disk.DirectIo;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.segment.Location;
+import io.twinsite.storage.segment.LogSegment;
 import io.twinsite.storage.segment.NativeMemory;
 import io.twinsite.storage.segment.RecordCodec;
 import io.twinsite.storage.segment.Segment;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +73,7 @@ final class SegmentScrubber {
         return tracker.getProgress();
     }
 
-    /** Evacuates at most one of the {@code sealed} segments, and checks at most one. */
+    /** Evacuates at most one of the {@code sealed} segments, and checks at most one segment. */
     void scrubIfDue(List<Segment> sealed, long nowNanos) {
         evacuationBySegment.keySet().removeIf(segment -> segment.getLiveBytes() == 0);
         sealed.stream()
@@ -84,7 +86,7 @@ final class SegmentScrubber {
         if (!isPassRunning) {
             startPass(sealed, nowNanos);
         }
-        if (!uncheckedSegments.isEmpty() && !uncheckedSegments.element().isSealed()) {
+        if (!uncheckedSegments.isEmpty() && uncheckedSegments.element().isBuffered()) {
             return;
         }
         long checkedBytes = checkNextSegment();
@@ -102,14 +104,16 @@ final class SegmentScrubber {
 
     private void startPass(List<Segment> sealed, long nowNanos) {
         long firstId = tracker.takeSavedPosition();
-        sealed.stream()
+        Stream<Segment> inLog = segments.listSegments().stream().filter(segment -> segment instanceof LogSegment);
+        Stream.concat(sealed.stream(), inLog)
+                .distinct()
                 .filter(segment -> segment.getId() >= firstId)
                 .sorted(Comparator.comparingInt(Segment::getId))
                 .forEach(uncheckedSegments::add);
         // A shard with few writes would keep its open segment, whose file nothing reads, indefinitely.
         if (getProgress().completedPassCount() > 0) {
             for (Segment segment : segments.listSegments()) {
-                if (!segment.isSealed()) {
+                if (segment.isBuffered()) {
                     segment.requestSeal();
                     uncheckedSegments.add(segment);
                     // Makes every shard flush, even an idle one.
@@ -157,8 +161,13 @@ final class SegmentScrubber {
         evacuationBySegment.remove(segment);
         MemorySegment buffer = NativeMemory.allocateMemory(Math.max(1, segment.getFileBytes()));
         try {
-            // Live bytes only fall, so a smaller sum shows an index entry whose record is not in the file.
-            compactor.verifyLiveBytes(segment, sumIntactLiveBytes(segment, buffer));
+            var dutyCycle = new DutyCycle(segments.getClock(), SegmentCompactor.MIN_WORK_FRACTION);
+            if (segment instanceof LogSegment logSegment) {
+                logSegment.verifySectors(buffer, readBuffer, dutyCycle::pauseIfDue);
+            } else {
+                // Live bytes only fall, so a smaller sum shows an index entry whose record is not in the file.
+                compactor.verifyLiveBytes(segment, sumIntactLiveBytes(segment, buffer, dutyCycle));
+            }
         } catch (CorruptionException _) {
             segment.markDamaged();
         } finally {
@@ -167,8 +176,7 @@ final class SegmentScrubber {
         return segment.getFileBytes();
     }
 
-    private long sumIntactLiveBytes(Segment segment, MemorySegment buffer) {
-        var dutyCycle = new DutyCycle(segments.getClock(), SegmentCompactor.MIN_WORK_FRACTION);
+    private long sumIntactLiveBytes(Segment segment, MemorySegment buffer, DutyCycle dutyCycle) {
         Segment onDisk = segment.readUncached(buffer, readBuffer, dutyCycle::pauseIfDue);
         long liveBytes = 0;
         boolean hasChangedIndex = false;
@@ -182,7 +190,7 @@ final class SegmentScrubber {
             long location = Location.encodeLocation(segment.getId(), offset, recordBytes);
             if (index.isRecordLive(position, location)) {
                 liveBytes += Location.getRoundedBytes(location);
-                hasChangedIndex |= segment.isRecovered()
+                hasChangedIndex |= segment.mayLackVersionState()
                         && index.restoreVersionState(location, codec.viewStoredHead(onDisk, location));
             }
             offset += recordBytes;

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Since release 0.2.0, a record is <em>bound</em> to its location: its head's checksum
  * is XORed with a hash of the segment ID and the offset. A record that remains from a recycled file's previous use
- * therefore reads as damaged, even if it has the expected key and size.
+ * therefore reads as damaged, even if it has the expected key and size. In a {@link LogSegment}, the sectors'
+ * headers do that.
  */
 public final class RecordCodec {
     private static final int MAX_REUSED_BUFFER_BYTES = 128 << 10;
@@ -39,6 +40,7 @@ public final class RecordCodec {
     private final ByteBuffer reusedView = ByteBuffer.wrap(reusedBuffer);
     private final RecordView headView = new RecordView();
     private final CRC32C crc = new CRC32C();
+    private final SectorReader sectorReader = new SectorReader();
     // The head that was read last, which the next copy overwrites, and its fixed fields.
     private byte[] headBuffer = reusedBuffer;
     private int headChecksum;
@@ -182,6 +184,7 @@ public final class RecordCodec {
     }
 
     private RecordView readHead(Segment segment, int offset, int maxRecordBytes) {
+        sectorReader.beginRecord();
         copyBytes(segment, offset, reusedBuffer, FIXED_BYTES);
         int storedChecksum = RecordFormat.getHeadChecksum(reusedBuffer, 0);
         headBytes = RecordFormat.getHeadBytes(reusedBuffer, 0);
@@ -202,7 +205,11 @@ public final class RecordCodec {
     }
 
     private void copyBytes(Segment segment, int offset, byte[] target, int length) {
-        segment.copyBytes(offset, target, length, reusedView);
+        if (segment instanceof LogSegment logSegment) {
+            sectorReader.copyPayload(logSegment, offset, target, length);
+        } else {
+            segment.copyBytes(offset, target, length, reusedView);
+        }
     }
 
     /** Never returns 0, which would make a bound record valid everywhere. The function is part of the disk format. */

@@ -13,9 +13,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One file of records. A single thread fills and reads it in a buffer; once sealed, it is an immutable mapping. */
-public final class Segment {
+public sealed class Segment permits LogSegment {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Segment.class);
+
     private final int id;
     private final String fileName;
     private final SegmentDisk disk;
@@ -57,6 +61,11 @@ public final class Segment {
         return fileBytes;
     }
 
+    /** Returns what the segment adds to the size of the engine. */
+    long getDiskBytes() {
+        return fileBytes;
+    }
+
     /** Returns the size of an unsealed segment's file, which exceeds its records if it was recycled. */
     public long getOpenFileBytes() {
         return Math.max(fileBytes, recycledFileBytes);
@@ -88,13 +97,19 @@ public final class Segment {
         return appendOffset;
     }
 
-    /** Returns whether the records predate this process. Requires a sealed segment. */
-    public boolean isRecovered() {
+    /** Returns whether an earlier release may have indexed the records. Requires a sealed segment. */
+    public boolean mayLackVersionState() {
         return appendOffset == 0;
     }
 
+    /** Returns whether the live bytes can only fall. */
     public boolean isSealed() {
-        return mapping != null;
+        return !isBuffered();
+    }
+
+    /** Returns whether reads are served from a buffer, which the file may not have caught up with. */
+    public boolean isBuffered() {
+        return mapping == null;
     }
 
     /** Makes the shard's next flush seal the segment although it is not full. */
@@ -127,7 +142,7 @@ public final class Segment {
 
     /** Returns the number of damaged records that no repair knows of yet, or 1 until the scrub has counted them. */
     public int getUnreportedDamageCount() {
-        return isDamaged && isSealed() && getLiveBytes() > 0 ? unreportedDamageCount : 0;
+        return isDamaged && !isBuffered() && getLiveBytes() > 0 ? unreportedDamageCount : 0;
     }
 
     public void setUnreportedDamageCount(int recordCount) {
@@ -138,6 +153,11 @@ public final class Segment {
     void markMissing() {
         mapping = new MissingFileMapping();
         markDamaged();
+    }
+
+    void markUnreadable(IOException cause) {
+        LOGGER.warn("cannot open a segment, so its records count as damaged: file={}", describeFile(), cause);
+        markMissing();
     }
 
     boolean isMissing() {
@@ -209,7 +229,7 @@ public final class Segment {
     /** Asks the kernel whether the range is in memory. */
     boolean isResident(int fromOffset, int toOffset) {
         SegmentMapping current = mapping;
-        return current == null || current.isResident(fromOffset, Math.min(fileBytes, toOffset));
+        return current == null || current.isResident(getFileStart(fromOffset), getFileEnd(toOffset));
     }
 
     /** See {@link SegmentMapping#markRecentlyUsed}. */
@@ -217,7 +237,7 @@ public final class Segment {
         SegmentMapping current = mapping;
         try {
             if (current != null) {
-                current.markRecentlyUsed(fromOffset, Math.min(fileBytes, toOffset));
+                current.markRecentlyUsed(getFileStart(fromOffset), getFileEnd(toOffset));
                 throwPendingPageFault();
             }
         } catch (InternalError _) {
@@ -228,11 +248,21 @@ public final class Segment {
 
     /** Loads the records with a system call, because a page fault that waits delays every JVM safepoint. */
     void loadRecords(int fromOffset, int toOffset, ByteBuffer scratch) throws IOException {
-        loadRange(fromOffset, Math.min(fileBytes, toOffset), scratch);
+        loadRange(getFileStart(fromOffset), getFileEnd(toOffset), scratch);
+    }
+
+    /** Returns the first byte of the file that a read from {@code offset} needs. */
+    long getFileStart(int offset) {
+        return offset;
+    }
+
+    /** Returns the end of the file's bytes that a read up to {@code endOffset} needs. */
+    long getFileEnd(int endOffset) {
+        return Math.min(fileBytes, endOffset);
     }
 
     /**
-     * Copies {@code length} bytes to the start of {@code target}. May overwrite {@code scratch} first.
+     * Copies {@code length} bytes of the file to the start of {@code target}. May overwrite {@code scratch} first.
      *
      * @throws CorruptionException if the file is too short or unreadable there
      */

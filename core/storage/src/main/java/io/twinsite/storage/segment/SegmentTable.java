@@ -9,6 +9,7 @@ import io.twinsite.storage.segment.SpareFiles.SpareFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -33,8 +34,8 @@ public final class SegmentTable implements AutoCloseable {
     private final SegmentIds ids = new SegmentIds();
     private final FileDeleter fileDeleter;
     private final SpareFiles spareFiles;
-    /** The ascending IDs of the segments that predate the restart. */
-    private final int[] recoveredIds;
+    /** The IDs of the files that predate the restart. */
+    private final List<Integer> recoveredIds = new ArrayList<>();
     /** The inverse of {@link #recoveredIds}. */
     private final int[] recoveredIndexById = new int[Location.MAX_SEGMENT_COUNT];
 
@@ -56,10 +57,6 @@ public final class SegmentTable implements AutoCloseable {
             }
         } catch (IOException exception) {
             throw new StorageException("cannot open segments: directory=" + disk.describeFile(""), exception);
-        }
-        recoveredIds = segmentsByAge.stream().mapToInt(Segment::getId).toArray();
-        for (int index = 0; index < recoveredIds.length; index++) {
-            recoveredIndexById[recoveredIds[index]] = index;
         }
     }
 
@@ -97,8 +94,12 @@ public final class SegmentTable implements AutoCloseable {
         return segment;
     }
 
-    /** Removes a segment that no index, durable or not, refers to. Its file becomes a spare. */
+    /** Removes a segment that no index, durable or not, refers to. Its file becomes a spare, or returns to the log. */
     public void retireSegment(Segment segment, long nowNanos) {
+        if (segment instanceof LogSegment logSegment) {
+            releaseLogSegment(logSegment);
+            return;
+        }
         segment.closeFile();
         removeSegment(segment);
         // A missing segment keeps its ID, because a file that cannot be opened or deleted may have its name.
@@ -128,7 +129,7 @@ public final class SegmentTable implements AutoCloseable {
 
     /** Returns the size of the segments and the spare files. */
     public long getDiskBytes() {
-        return listSegments().stream().mapToLong(Segment::getFileBytes).sum() + spareFiles.getTotalBytes();
+        return listSegments().stream().mapToLong(Segment::getDiskBytes).sum() + spareFiles.getTotalBytes();
     }
 
     /** Retains records of {@code roundedBytes} in total, which are in the segment of {@code location}. */
@@ -143,8 +144,8 @@ public final class SegmentTable implements AutoCloseable {
     /** Retains the locations that {@code locationSource} reports. A missing or short file becomes a damaged segment. */
     public void recoverLiveRecords(Consumer<LongConsumer> locationSource) {
         // Summing locally keeps the recovery threads from contending for the segments' counters.
-        long[] liveBytes = new long[recoveredIds.length];
-        int[] lastOffsets = new int[recoveredIds.length];
+        long[] liveBytes = new long[recoveredIds.size()];
+        int[] lastOffsets = new int[recoveredIds.size()];
         locationSource.accept(location -> {
             Segment segment = segmentsById.get(Location.getSegmentId(location));
             if (segment == null || segment.getFileBytes() == 0) {
@@ -153,15 +154,15 @@ public final class SegmentTable implements AutoCloseable {
                 return;
             }
             int offset = Location.getOffset(location);
-            if (offset >= segment.getFileBytes()) {
+            if (segment.getFileStart(offset) >= segment.getFileBytes()) {
                 segment.markDamaged();
             }
             int index = recoveredIndexById[segment.getId()];
             liveBytes[index] += Location.getRoundedBytes(location);
             lastOffsets[index] = Math.max(lastOffsets[index], offset);
         });
-        for (int index = 0; index < recoveredIds.length; index++) {
-            Segment segment = segmentsById.get(recoveredIds[index]);
+        for (int index = 0; index < recoveredIds.size(); index++) {
+            Segment segment = segmentsById.get(recoveredIds.get(index));
             segment.addLiveBytes(liveBytes[index]);
             segment.raiseLastRecordOffset(lastOffsets[index]);
         }
@@ -170,6 +171,40 @@ public final class SegmentTable implements AutoCloseable {
     @Override
     public void close() {
         listSegments().forEach(Segment::closeFile);
+    }
+
+    /** Adds a segment of the log that predates the restart, unless its ID is invalid or taken. */
+    synchronized boolean tryRecoverSegment(LogSegment segment) {
+        if (segment.getId() >= Location.MAX_SEGMENT_COUNT || segmentsById.get(segment.getId()) != null) {
+            return false;
+        }
+        ids.recoverId(segment.getId());
+        addRecoveredId(segment.getId());
+        addSegment(segment);
+        return true;
+    }
+
+    /** Requires that the ID is allocated. */
+    synchronized void addSegment(Segment segment) {
+        segmentsById.set(segment.getId(), segment);
+        segmentsByAge.add(segment);
+    }
+
+    void releaseLogSegment(LogSegment segment) {
+        segment.closeFile();
+        removeSegment(segment);
+        try {
+            segment.releaseFile();
+            releaseId(segment.getId());
+        } catch (IOException exception) {
+            // The file may still have its ID, and the next start then finds it without live records.
+            LOGGER.warn("cannot return a file to the write-ahead log: file={}", segment.describeFile(), exception);
+        }
+    }
+
+    private void addRecoveredId(int id) {
+        recoveredIndexById[id] = recoveredIds.size();
+        recoveredIds.add(id);
     }
 
     private void recoverFile(String name) throws IOException {
@@ -187,16 +222,13 @@ public final class SegmentTable implements AutoCloseable {
                 discardSegment(segment);
             } else {
                 segment.mapFile();
+                addRecoveredId(id);
             }
         } catch (IOException exception) {
             if (!MediaErrors.isFileDamage(exception)) {
                 throw exception;
             }
-            LOGGER.warn(
-                    "cannot open a segment, so its records count as damaged: file={}",
-                    segment.describeFile(),
-                    exception);
-            segment.markMissing();
+            segment.markUnreadable(exception);
         }
     }
 
@@ -216,8 +248,7 @@ public final class SegmentTable implements AutoCloseable {
 
     private Segment addSegment(int id, MemorySegment buffer, boolean bindsRecords) {
         var segment = new Segment(id, getFileName(id), disk, limiter, buffer, bindsRecords);
-        segmentsById.set(id, segment);
-        segmentsByAge.add(segment);
+        addSegment(segment);
         return segment;
     }
 
@@ -240,7 +271,7 @@ public final class SegmentTable implements AutoCloseable {
         return newId;
     }
 
-    private synchronized int allocateId() {
+    synchronized int allocateId() {
         return ids.allocateId();
     }
 

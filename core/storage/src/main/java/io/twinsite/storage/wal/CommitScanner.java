@@ -66,7 +66,7 @@ final class CommitScanner {
                     segment.markRecoveredThrough(sector.getCommitStart());
                     return true;
                 }
-                tailEnd = sector.getCommitStart() + Sector.countSectors(sector.getCommitBytes());
+                tailEnd = sector.getCommitEnd();
             } else if (index < firstDamagedSector && sector.isDamaged()) {
                 firstDamagedSector = index;
             }

@@ -15,9 +15,9 @@ import java.util.zip.CRC32C;
  * @param offset the sector's offset in {@code buffer}
  * @param index the sector's index in its file
  */
-record Sector(ByteBuffer buffer, int offset, int index) {
-    static final int HEADER_BYTES = 16;
-    static final int PAYLOAD_BYTES = Disk.SECTOR_BYTES - HEADER_BYTES;
+public record Sector(ByteBuffer buffer, int offset, int index) {
+    public static final int HEADER_BYTES = 16;
+    public static final int PAYLOAD_BYTES = Disk.SECTOR_BYTES - HEADER_BYTES;
     static final int SECTORS_PER_BLOCK = Disk.BLOCK_BYTES / Disk.SECTOR_BYTES;
 
     private static final int SEGMENT_NUMBER_OFFSET = 4;
@@ -36,7 +36,7 @@ record Sector(ByteBuffer buffer, int offset, int index) {
         return sector;
     }
 
-    static long getFilePosition(int sectorIndex) {
+    public static long getFilePosition(int sectorIndex) {
         return (long) sectorIndex * Disk.SECTOR_BYTES;
     }
 
@@ -50,12 +50,21 @@ record Sector(ByteBuffer buffer, int offset, int index) {
     }
 
     /** Corrects a flipped bit, and returns whether the sector is valid and not from an earlier use of its file. */
-    boolean belongsToSegment(int segmentNumber) {
+    public boolean belongsToSegment(int segmentNumber) {
         return isIntact(segmentNumber) || (tryCorrectBit() && isIntact(segmentNumber));
     }
 
-    boolean isIntact(int segmentNumber) {
-        return buffer.getInt(offset + SEGMENT_NUMBER_OFFSET) == segmentNumber && hasValidChecksum();
+    public boolean isIntact(int segmentNumber) {
+        return hasSegmentNumber(segmentNumber) && hasValidChecksum();
+    }
+
+    public boolean hasSegmentNumber(int segmentNumber) {
+        return buffer.getInt(offset + SEGMENT_NUMBER_OFFSET) == segmentNumber;
+    }
+
+    /** Returns the index of the sector after this sector's commit. */
+    public int getCommitEnd() {
+        return getCommitStart() + countSectors(getCommitBytes());
     }
 
     boolean isDamaged() {
@@ -71,8 +80,12 @@ record Sector(ByteBuffer buffer, int offset, int index) {
         return buffer.getInt(offset + COMMIT_BYTES_OFFSET);
     }
 
-    void copyPayload(int payloadOffset, byte[] target, int targetOffset, int length) {
+    public void copyPayload(int payloadOffset, byte[] target, int targetOffset, int length) {
         buffer.get(offset + HEADER_BYTES + payloadOffset, target, targetOffset, length);
+    }
+
+    public void updateChecksum() {
+        buffer.putInt(offset, computeChecksum());
     }
 
     private boolean isUnwritten() {
@@ -82,7 +95,7 @@ record Sector(ByteBuffer buffer, int offset, int index) {
     private boolean tryCorrectBit() {
         int syndrome = buffer.getInt(offset) ^ computeChecksum();
         if (Integer.bitCount(syndrome) == 1) {
-            buffer.putInt(offset, computeChecksum());
+            updateChecksum();
             return true;
         }
         return syndrome != 0 && !isUnwritten() && BitErrors.tryCorrectBit(getChecksummedBytes(), syndrome);

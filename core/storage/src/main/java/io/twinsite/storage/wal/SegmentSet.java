@@ -14,6 +14,8 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,14 @@ final class SegmentSet implements Closeable {
 
     static final int MAX_SPARE_FILE_COUNT = 4;
 
+    /** Garbage collection releases files in bursts. Replacing a deleted one would cost as many writes as filling it. */
+    private static final int MAX_SPARE_FILE_COUNT_UNDER_LOAD = 24;
+
+    private static final int LOAD_DURATION_TICKS = 3000;
+
+    /** A full node retires up to this many segments at once, and may not get the space back if it deletes them. */
+    private static final int MIN_SPARE_FILE_COUNT = 2;
+
     /** A commit may wait for one such write, so it is short. */
     private static final int ZERO_STEP_BYTES = 256 << 10;
 
@@ -37,12 +47,19 @@ final class SegmentSet implements Closeable {
     private final int segmentBytes;
     private final Executor preparationExecutor;
     private final ByteBuffer zeros;
+    private final SharedFiles sharedFiles;
     private final ConcurrentSkipListMap<Integer, WalSegment> segments = new ConcurrentSkipListMap<>();
 
     /** The obsolete files. Only the holder of this object's monitor changes it. */
     private final ConcurrentLinkedDeque<Integer> spareNumbers = new ConcurrentLinkedDeque<>();
 
-    private CompletableFuture<Void> preparation = CompletableFuture.allOf();
+    private final AtomicInteger remainingLoadTicks = new AtomicInteger();
+    private volatile boolean isSpaceAmple = true;
+    private volatile boolean isSpaceScarce;
+
+    /** Its result is false if it has deferred the allocation of the file. */
+    private CompletableFuture<Boolean> preparation = CompletableFuture.completedFuture(true);
+
     private volatile CompletableFuture<Void> deletion = CompletableFuture.allOf();
 
     SegmentSet(Disk disk, int segmentBytes, Executor preparationExecutor) {
@@ -50,10 +67,15 @@ final class SegmentSet implements Closeable {
         this.segmentBytes = segmentBytes;
         this.preparationExecutor = preparationExecutor;
         this.zeros = disk.allocateWriteBuffer();
+        this.sharedFiles = new SharedFiles(disk, this);
+    }
+
+    SharedFiles getSharedFiles() {
+        return sharedFiles;
     }
 
     WalSegment openSegment(int number) throws IOException {
-        var segment = new WalSegment(disk, number);
+        var segment = new WalSegment(disk, sharedFiles.getFile(number));
         segments.put(number, segment);
         return segment;
     }
@@ -75,7 +97,28 @@ final class SegmentSet implements Closeable {
 
     /** Returns the number of obsolete files that will be deleted instead of recycled. Thread-safe. */
     int countSurplusFiles() {
-        return Math.max(0, spareNumbers.size() - MAX_SPARE_FILE_COUNT);
+        int ampleCount = remainingLoadTicks.get() > 0 ? MAX_SPARE_FILE_COUNT_UNDER_LOAD : MAX_SPARE_FILE_COUNT;
+        return Math.max(0, spareNumbers.size() - (isSpaceAmple ? ampleCount : MIN_SPARE_FILE_COUNT));
+    }
+
+    /** Thread-safe. */
+    void setSpaceAmple(boolean isAmple) {
+        isSpaceAmple = isAmple;
+    }
+
+    /** While {@code isScarce}, a new file is allocated only when a commit needs it. Thread-safe. */
+    void setSpaceScarce(boolean isScarce) {
+        isSpaceScarce = isScarce;
+    }
+
+    /** Thread-safe. */
+    boolean isSpaceScarce() {
+        return isSpaceScarce;
+    }
+
+    /** Thread-safe. */
+    void countTick() {
+        remainingLoadTicks.updateAndGet(tickCount -> Math.max(0, tickCount - 1));
     }
 
     /** Starts to delete one surplus file, unless a deletion is running. One thread may call it. */
@@ -103,8 +146,8 @@ final class SegmentSet implements Closeable {
     /** Marks a segment to be retired early. Thread-safe. */
     void recordDamage(int number) {
         if (damagedNumbers.add(number)) {
-            LOGGER.warn(
-                    "write-ahead log segment is damaged and will be retired: file={}", WalSegment.getFileName(number));
+            LOGGER.warn("write-ahead log segment is damaged and will be retired: file={}", getFileName(number));
+            sharedFiles.notifyDamage(number);
         }
     }
 
@@ -127,19 +170,62 @@ final class SegmentSet implements Closeable {
                 truncateIfMostlyUnused(segment);
             }
         }
-        prepareFile(getNextNumber(), firstNumber);
+        sharedFiles.unshareFilesFrom(getNextNumber());
+        prepareFile(getNextNumber(), firstNumber, /* mayAllocate= */ true);
         return startNextSegment(firstNumber, writeBuffer);
     }
 
-    /** Waits for the next segment's file, and repeats its preparation if that failed for lack of space. */
+    /** Runs {@code keeperSetter} between two preparations, and passes the files so far to the keeper. */
+    void startSharing(Runnable keeperSetter) {
+        waitForPreparation();
+        keeperSetter.run();
+        damagedNumbers.forEach(sharedFiles::notifyDamage);
+        try {
+            sharedFiles.shareFile(segments.lastKey());
+            disk.syncDirectory();
+        } catch (IOException exception) {
+            throw new StorageException(
+                    "cannot share write-ahead log segment: file=" + getFileName(segments.lastKey()), exception);
+        }
+        startPreparation();
+    }
+
+    /** Deletes a file that was truncated. Recycling it would need space, which a whole spare file does not. */
+    synchronized void addSpareFile(int number) throws IOException {
+        boolean isTruncated;
+        try (DiskFile file = disk.openFile(getFileName(number))) {
+            isTruncated = isBelowHalfSegment(file.getSizeBytes());
+        }
+        if (isTruncated) {
+            disk.deleteFile(getFileName(number));
+        } else {
+            spareNumbers.add(number);
+        }
+    }
+
+    /** Waits for the next segment's file, and repeats its preparation if that lacked space. */
     void completePreparation() {
         waitForPreparation();
-        if (preparation.isCompletedExceptionally()) {
-            if (!DiskFull.isCauseOf(preparation.exceptionNow())) {
-                throw StorageException.wrapFailure("segment preparation failed", preparation.exceptionNow());
-            }
-            prepareFile(getNextNumber(), getFirstNumber());
-            preparation = CompletableFuture.allOf();
+        if (preparation.isCompletedExceptionally() && !DiskFull.isCauseOf(preparation.exceptionNow())) {
+            throw StorageException.wrapFailure("segment preparation failed", preparation.exceptionNow());
+        }
+        if (!isPrepared()) {
+            preparation = CompletableFuture.completedFuture(
+                    prepareFile(getNextNumber(), getFirstNumber(), /* mayAllocate= */ true));
+        }
+    }
+
+    /** Returns whether a rotation would neither wait nor allocate a file. */
+    boolean isPrepared() {
+        return preparation.state() == Future.State.SUCCESS && preparation.resultNow();
+    }
+
+    /** Continues a deferred preparation once there is space or a spare file. */
+    void resumePreparation() {
+        if (preparation.state() == Future.State.SUCCESS
+                && !preparation.resultNow()
+                && (!isSpaceScarce || !spareNumbers.isEmpty())) {
+            startPreparation();
         }
     }
 
@@ -159,11 +245,11 @@ final class SegmentSet implements Closeable {
         segment.appendCommit(List.of(ByteBuffer.wrap(header)), header.length, writeBuffer);
         segment.getFile().syncData();
         damagedNumbers.headSet(firstNumber).clear();
+        remainingLoadTicks.set(sharedFiles.getFile(segment.getNumber()).isShared() ? LOAD_DURATION_TICKS : 0);
         while (segments.firstKey() < firstNumber) {
             closeSegment(segments.firstKey());
         }
-        preparation = CompletableFuture.runAsync(
-                () -> prepareFile(segment.getNumber() + 1, firstNumber), preparationExecutor);
+        startPreparation();
         return segment;
     }
 
@@ -187,28 +273,24 @@ final class SegmentSet implements Closeable {
         return sizeBytes < segmentBytes / 2;
     }
 
-    /** Deletes an obsolete file that was truncated. Recycling it would need space, which a whole spare file does not. */
-    private boolean deleteIfTruncated(int number) throws IOException {
-        try (DiskFile file = disk.openFile(WalSegment.getFileName(number))) {
-            if (!isBelowHalfSegment(file.getSizeBytes())) {
-                return false;
-            }
-        }
-        disk.deleteFile(WalSegment.getFileName(number));
-        return true;
-    }
-
     private int getNextNumber() {
         return segments.isEmpty() ? INITIAL_SEGMENT_NUMBER : segments.lastKey() + 1;
     }
 
+    private void startPreparation() {
+        int number = getNextNumber();
+        int firstNumber = getFirstNumber();
+        preparation = CompletableFuture.supplyAsync(
+                () -> prepareFile(number, firstNumber, /* mayAllocate= */ !isSpaceScarce), preparationExecutor);
+    }
+
     private void waitForPreparation() {
-        preparation.exceptionally(_ -> null).join();
+        preparation.exceptionally(_ -> false).join();
     }
 
     private synchronized void deleteOldestSpareFile() {
         if (countSurplusFiles() > 0) {
-            String fileName = WalSegment.getFileName(spareNumbers.remove());
+            String fileName = getFileName(spareNumbers.remove());
             try {
                 disk.deleteFile(fileName);
             } catch (IOException exception) {
@@ -218,24 +300,47 @@ final class SegmentSet implements Closeable {
         }
     }
 
-    private synchronized void prepareFile(int number, int firstRequiredNumber) {
-        String fileName = WalSegment.getFileName(number);
+    /** Returns false if the file needs space that it may not take. */
+    private synchronized boolean prepareFile(int number, int firstRequiredNumber, boolean mayAllocate) {
         try {
-            List<Integer> existingNumbers = WalSegment.listNumbers(disk);
-            boolean fileExists = existingNumbers.contains(number);
+            sharedFiles.retireFilesBelow(firstRequiredNumber);
+            List<LogFile> existingFiles = LogFile.listFiles(disk);
             spareNumbers.clear();
-            for (int existingNumber : existingNumbers) {
-                if (existingNumber < firstRequiredNumber && !deleteIfTruncated(existingNumber)) {
-                    spareNumbers.add(existingNumber);
+            for (LogFile file : existingFiles) {
+                if (file.number() < firstRequiredNumber
+                        && !sharedFiles.getFile(file.number()).isShared()) {
+                    addSpareFile(file.number());
                 }
             }
+            boolean fileExists = existingFiles.contains(sharedFiles.getFile(number));
             if (!fileExists && !spareNumbers.isEmpty()) {
-                disk.renameFile(WalSegment.getFileName(spareNumbers.remove()), fileName);
+                disk.renameFile(getFileName(spareNumbers.remove()), getFileName(number));
+            } else if (!fileExists && !mayAllocate) {
+                return false;
             }
-            extendFile(fileName);
+            extendOrDeleteFile(sharedFiles.getFile(number));
+            sharedFiles.shareFile(number);
             disk.syncDirectory();
+            return true;
         } catch (IOException exception) {
-            throw new StorageException("cannot preallocate write-ahead log segment: file=" + fileName, exception);
+            throw new StorageException(
+                    "cannot preallocate write-ahead log segment: file=" + getFileName(number), exception);
+        }
+    }
+
+    private String getFileName(int number) {
+        return sharedFiles.getFile(number).getName();
+    }
+
+    // A partial file would take the space of the flush and the compaction that release a whole one.
+    private void extendOrDeleteFile(LogFile file) throws IOException {
+        try {
+            extendFile(file.getName());
+        } catch (IOException exception) {
+            if (DiskFull.isCauseOf(exception) && !file.isShared()) {
+                disk.deleteFile(file.getName());
+            }
+            throw exception;
         }
     }
 
@@ -246,9 +351,11 @@ final class SegmentSet implements Closeable {
             long alignedSize = file.getSizeBytes() / Disk.BLOCK_BYTES * Disk.BLOCK_BYTES;
             int stepBytes = Math.min(ZERO_STEP_BYTES, zeros.capacity());
             for (long position = alignedSize; position < segmentBytes; position += stepBytes) {
-                file.writeBlocks(position, zeros.clear().limit((int) Math.min(stepBytes, segmentBytes - position)));
+                file.writeUncached(position, zeros.clear().limit((int) Math.min(stepBytes, segmentBytes - position)));
             }
             file.syncData();
+            // Reads may have cached the old content in large folios, which each small commit would dirty as a whole.
+            file.evictPagesNow();
         }
     }
 }

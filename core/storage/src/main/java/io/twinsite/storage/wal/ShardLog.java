@@ -133,6 +133,17 @@ public final class ShardLog {
         return log.readEntry(getDurableAddress(groupId, index), getTerm(groupId, index));
     }
 
+    /** Returns the address of an entry's payload, or {@link WalAddress#NONE} unless the entry is durable and not lost. */
+    public long findPayloadAddress(int groupId, long index) {
+        GroupIndex group = getGroup(groupId);
+        long address = group.getAddress(index);
+        return group.containsEntry(index)
+                        && !WalAddress.isPending(address)
+                        && WalAddress.getOffset(address) != WalAddress.LOST_OFFSET
+                ? address + WalBatch.ENTRY_PREFIX_BYTES
+                : WalAddress.NONE;
+    }
+
     /** Returns about how many bytes the log had received before a durable entry. */
     public long getEntryOffset(int groupId, long index) {
         long address = getDurableAddress(groupId, index);

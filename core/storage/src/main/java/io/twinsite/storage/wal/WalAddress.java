@@ -1,7 +1,10 @@
 package io.twinsite.storage.wal;
 
 /** Packs a segment number and an offset in that segment's payload bytes into one {@code long}. */
-final class WalAddress {
+public final class WalAddress {
+    /** Stands for bytes that are not in a durable commit. */
+    public static final long NONE = 0;
+
     /** Numbers from this one up identify a batch that is not durable yet, and sort after every segment. */
     private static final int FIRST_PENDING_NUMBER = 1 << 30;
 
@@ -22,11 +25,11 @@ final class WalAddress {
         return getSegmentNumber(address) >= FIRST_PENDING_NUMBER;
     }
 
-    static int getSegmentNumber(long address) {
+    public static int getSegmentNumber(long address) {
         return (int) (address >>> Integer.SIZE);
     }
 
-    static int getOffset(long address) {
+    public static int getOffset(long address) {
         return (int) address;
     }
 }

@@ -85,6 +85,27 @@ final class WalBatch {
         }
     }
 
+    /** Like {@link #decodeRecords}, for the payloads of the entries and of their copies. */
+    static void decodeEntries(ByteReader commit, int baseOffset, SharedFiles.EntryVisitor visitor) {
+        byte[] buffer = commit.getBuffer();
+        var entry = new ByteReader(buffer);
+        decodeRecords(commit, new RecordVisitor() {
+            @Override
+            public void visitEntry(int groupId, long index, long term, int offset) {
+                int type = entry.wrap(buffer, offset, ENTRY_PREFIX_BYTES).readByte();
+                int length = entry.readInt();
+                visitor.visitEntry(type, entry.wrap(buffer, offset + ENTRY_PREFIX_BYTES, length), baseOffset);
+            }
+
+            @Override
+            public void visitCopy(int groupId, long index, long term, int offset) {
+                if (offset != WalAddress.LOST_OFFSET) {
+                    visitEntry(groupId, index, term, offset);
+                }
+            }
+        });
+    }
+
     /** Returns the offset that {@link RecordVisitor#visitEntry} reports for the new record. */
     int addEntry(int groupId, long index, long term, int type, byte[] buffer, int length) {
         addIndexRecord(ENTRY, groupId, index, term);

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class WalRecovery implements WalBatch.RecordVisitor {
     private static final int PREFETCH_DISTANCE = 2;
 
+    /** The active segment and the prepared one. */
+    private static final int WRITABLE_FILE_COUNT = 2;
+
     private final SegmentSet segments;
     private final SortedMap<Integer, GroupReplay> groups = new TreeMap<>();
     private int firstSegmentNumber = SegmentSet.INITIAL_SEGMENT_NUMBER;
@@ -49,7 +52,7 @@ final class WalRecovery implements WalBatch.RecordVisitor {
                 break;
             }
             WalSegment segment = segments.openSegment(number);
-            SegmentHeader header = readHeader(segment);
+            SegmentHeader header = readHeader(segment, fileNumbers.getLast() - number < WRITABLE_FILE_COUNT);
             if (header != null) {
                 headers.put(number, header);
                 firstSegmentNumber = Math.max(firstSegmentNumber, header.firstSegmentNumber());
@@ -77,9 +80,14 @@ final class WalRecovery implements WalBatch.RecordVisitor {
         }
     }
 
-    private static @Nullable SegmentHeader readHeader(WalSegment segment) throws IOException {
+    private static @Nullable SegmentHeader readHeader(WalSegment segment, boolean mayHaveBeenActive)
+            throws IOException {
         // After a process crash, reads return writes that are not durable yet.
         segment.getFile().syncData();
+        if (mayHaveBeenActive) {
+            // After a failed sync, Linux keeps pages that it never wrote, and no later sync writes them.
+            segment.getFile().evictPagesNow();
+        }
         ByteReader commit = new CommitScanner(segment).readNextCommit();
         return commit == null ? null : SegmentHeader.decodeHeader(commit);
     }

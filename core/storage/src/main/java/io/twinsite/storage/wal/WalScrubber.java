@@ -3,6 +3,7 @@ package io.twinsite.storage.wal;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.ScrubTracker;
+import io.twinsite.storage.disk.DirectIo;
 import io.twinsite.storage.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,7 +18,7 @@ public final class WalScrubber {
 
     private final SegmentSet segments;
     private final ScrubTracker tracker = new ScrubTracker(EngineClock.SYSTEM);
-    private final ByteBuffer buffer = ByteBuffer.allocate(SECTORS_PER_STEP * Disk.SECTOR_BYTES);
+    private final ByteBuffer buffer = DirectIo.allocateBuffer(SECTORS_PER_STEP * Disk.SECTOR_BYTES);
     private int checkedSegmentCount;
     private int segmentNumber;
     private int nextSector;
@@ -57,7 +58,8 @@ public final class WalScrubber {
     private boolean isIntact(WalSegment segment, int firstSector, int sectorCount) {
         try {
             segment.getFile()
-                    .readInto(Sector.getFilePosition(firstSector), buffer.array(), sectorCount * Disk.SECTOR_BYTES);
+                    .readUncached(
+                            Sector.getFilePosition(firstSector), buffer.clear().limit(sectorCount * Disk.SECTOR_BYTES));
             return IntStream.range(0, sectorCount)
                     .allMatch(index -> new Sector(buffer, index * Disk.SECTOR_BYTES, firstSector + index)
                             .isIntact(segment.getNumber()));

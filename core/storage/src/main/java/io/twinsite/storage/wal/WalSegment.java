@@ -10,39 +10,29 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
 
 /** One file of the log: a sequence of commits. One thread appends; any thread may read what is durable. */
 final class WalSegment implements Closeable {
-    private static final String FILE_SUFFIX = ".wal";
-    private static final Pattern FILE_NAME = Pattern.compile("[0-9]{10}" + Pattern.quote(FILE_SUFFIX));
     private static final int SMALL_ENTRY_BYTES = 2 * Sector.PAYLOAD_BYTES;
     private static final byte[] PADDING = new byte[Sector.PAYLOAD_BYTES];
 
     private final int number;
+    private final String fileName;
     private final DiskFile file;
     private final SegmentPrefetch prefetch;
     private final AtomicLong payloadBytes = new AtomicLong();
     private volatile int endSector;
 
-    WalSegment(Disk disk, int number) throws IOException {
-        this.number = number;
-        this.file = disk.openFile(getFileName(number));
+    WalSegment(Disk disk, LogFile name) throws IOException {
+        this.number = name.number();
+        this.fileName = name.getName();
+        this.file = disk.openFile(fileName);
         this.prefetch = new SegmentPrefetch(file);
     }
 
-    static String getFileName(int number) {
-        return String.format(Locale.ROOT, "%010d%s", number, FILE_SUFFIX);
-    }
-
-    /** Returns the numbers of the segment files in ascending order. */
-    static List<Integer> listNumbers(Disk disk) throws IOException {
-        return disk.listFiles().stream()
-                .filter(FILE_NAME.asMatchPredicate())
-                .map(name -> Integer.valueOf(name.replace(FILE_SUFFIX, "")))
-                .toList();
+    String getFileName() {
+        return fileName;
     }
 
     int getNumber() {
@@ -153,7 +143,7 @@ final class WalSegment implements Closeable {
 
     CorruptionException createCorruptionException(String problem, int sectorIndex) {
         return new CorruptionException("write-ahead log %s: file=%s, position=%d"
-                .formatted(problem, getFileName(number), Sector.getFilePosition(sectorIndex)));
+                .formatted(problem, fileName, Sector.getFilePosition(sectorIndex)));
     }
 
     @Override

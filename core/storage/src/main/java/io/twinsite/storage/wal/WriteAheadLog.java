@@ -59,7 +59,8 @@ public final class WriteAheadLog implements AutoCloseable {
         this.segments = segments;
         this.submitListener = submitListener;
         this.writeBuffer = disk.allocateWriteBuffer();
-        var groups = WalRecovery.recoverGroups(segments, WalSegment.listNumbers(disk), options.retainedSegmentCount());
+        var groups = WalRecovery.recoverGroups(
+                segments, segments.getSharedFiles().recoverFiles(), options.retainedSegmentCount());
         this.activeSegment = segments.startInitialSegment(writeBuffer);
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
             shards.add(new ShardLog(shardIndex, options, this));
@@ -91,6 +92,15 @@ public final class WriteAheadLog implements AutoCloseable {
         return shards.get(shardIndex);
     }
 
+    public SharedFiles getSharedFiles() {
+        return segments.getSharedFiles();
+    }
+
+    /** Returns the part of {@link #getDiskBytes} that holds current documents. Thread-safe. */
+    public long getLiveBytes() {
+        return getSharedFiles().getLiveBytes(segments.getFirstNumber(), Long.MAX_VALUE);
+    }
+
     /** Returns the approximate size of the retained segments. Thread-safe. */
     public long getDiskBytes() {
         return (long) segments.getSegmentCount() * options.segmentBytes();
@@ -107,9 +117,12 @@ public final class WriteAheadLog implements AutoCloseable {
         return Math.max(0L, segments.getSegmentCount() - options.retainedSegmentCount() - 1) * options.segmentBytes();
     }
 
-    /** Returns the space that the log frees within seconds once it retains nothing for other replicas. Thread-safe. */
+    /** Returns the space that is freed once the log retains nothing for other replicas. Thread-safe. */
     public long getReclaimableBytes() {
-        return getRetainedBytes() + (long) segments.countSurplusFiles() * options.segmentBytes();
+        long retainedBytes = getRetainedBytes();
+        return retainedBytes
+                - getSharedFiles().getLiveBytes(segments.getFirstNumber(), retainedBytes / options.segmentBytes())
+                + (long) segments.countSurplusFiles() * options.segmentBytes();
     }
 
     /** Thread-safe. */
@@ -117,9 +130,15 @@ public final class WriteAheadLog implements AutoCloseable {
         return retentionSpace;
     }
 
-    /** Thread-safe. */
+    /**
+     * Garbage collection cannot free the segments that the log keeps, so these take at most half of the space that they
+     * and the spare space total. One thread may call it.
+     */
     public void setRetentionSpace(RetentionSpace space) {
         retentionSpace = space;
+        segments.setSpaceAmple(space.spareBytes() > 0);
+        long sharedCount = space.spareBytes() / options.segmentBytes() + segments.getSegmentCount();
+        segmentCountLimit = Math.clamp(sharedCount / 2, WalOptions.MIN_SEGMENT_COUNT, Integer.MAX_VALUE);
     }
 
     /** Returns whether a segment with known damage is still in use. Thread-safe. */
@@ -136,14 +155,9 @@ public final class WriteAheadLog implements AutoCloseable {
         return isWaitingForSpace || !submittedBatches.isEmpty();
     }
 
-    /** While {@code isScarce}, the log recycles the segments that it has instead of adding more. One thread may call it. */
+    /** While {@code isScarce}, the log keeps as few segments as it can. Thread-safe. */
     public void setSpaceScarce(boolean isScarce) {
-        if (!isScarce) {
-            segmentCountLimit = Integer.MAX_VALUE;
-        } else if (segmentCountLimit == Integer.MAX_VALUE) {
-            segmentCountLimit =
-                    Math.max(WalOptions.MIN_SEGMENT_COUNT, segments.getSegmentCount() - SEGMENTS_PER_RESTART);
-        }
+        segments.setSpaceScarce(isScarce);
     }
 
     /** Returns whether the last {@link #writeCommit} found no space. It must then be repeated instead of synced. */
@@ -159,6 +173,7 @@ public final class WriteAheadLog implements AutoCloseable {
         }
         boolean isRepeatable = true;
         try {
+            segments.resumePreparation();
             int requiredSegment = findRequiredSegment();
             if (isRotationRequired(requiredSegment) || isRetirementDue()) {
                 segments.completePreparation();
@@ -220,7 +235,9 @@ public final class WriteAheadLog implements AutoCloseable {
     }
 
     int getRetainedSegmentCount() {
-        return Math.min(options.retainedSegmentCount(), segmentCountLimit);
+        return segments.isSpaceScarce()
+                ? WalOptions.MIN_SEGMENT_COUNT
+                : Math.min(options.retainedSegmentCount(), segmentCountLimit);
     }
 
     int getActiveSegmentNumber() {
@@ -281,6 +298,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
     /** Deletes the files that a longer log has left behind. One shard calls it in each tick. */
     void deleteSurplusFileIfDue() {
+        segments.countTick();
         if (++tickCount % TICKS_PER_DELETION == 0 || retentionSpace.spareBytes() <= 0) {
             segments.deleteSurplusFile();
         }
@@ -307,7 +325,8 @@ public final class WriteAheadLog implements AutoCloseable {
 
     private boolean isRotationRequired(int requiredSegment) {
         // Only a rotation retires segments, and a full node writes too little to cause one.
-        if (segmentCountLimit != Integer.MAX_VALUE
+        if (segments.isSpaceScarce()
+                && segments.isPrepared()
                 && requiredSegment >= segments.getFirstNumber() + SEGMENTS_PER_RESTART) {
             return true;
         }
@@ -330,7 +349,7 @@ public final class WriteAheadLog implements AutoCloseable {
     }
 
     private static String describeFailure(String operation, WalSegment segment) {
-        return "write-ahead log %s failed: file=%s".formatted(operation, WalSegment.getFileName(segment.getNumber()));
+        return "write-ahead log %s failed: file=%s".formatted(operation, segment.getFileName());
     }
 
     private static void closeSegments(SegmentSet segments) {

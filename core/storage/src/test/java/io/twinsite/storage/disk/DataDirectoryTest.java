@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,8 +99,12 @@ class DataDirectoryTest {
             Path logFile = Files.writeString(directory.getWalDirectory().resolve("file"), "log");
             for (String text : new String[] {"first", "second"}) {
                 Files.writeString(directory.getEngineDirectory().resolve("file"), text);
+                Files.writeString(directory.getWalDirectory().resolve("documents"), text);
 
-                assertThat(directory.quarantineData().resolve("file")).hasContent(text);
+                Path quarantine = directory.quarantineData(List.of("documents"));
+
+                assertThat(quarantine.resolve("file")).hasContent(text);
+                assertThat(quarantine.resolve("documents")).hasContent(text);
                 assertThat(directory.getEngineDirectory()).isEmptyDirectory();
                 assertThat(logFile).hasContent("log");
             }

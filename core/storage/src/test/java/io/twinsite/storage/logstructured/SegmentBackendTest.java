@@ -19,6 +19,7 @@ import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryKeyValueStore;
 import io.twinsite.storage.segment.Prefetcher;
+import io.twinsite.storage.segment.RecordLocator;
 import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentAppender;
 import io.twinsite.storage.segment.SegmentTable;
@@ -102,7 +103,7 @@ class SegmentBackendTest {
                     Duration.ZERO);
             var shared = new SharedComponents(
                     segments, List.of(index), fingerprintHasher, prefetcher, prefetcher, epochs, collector);
-            var backend = new SegmentBackend(0, shared, appender, indexFlusher, new ReadScope());
+            var backend = new SegmentBackend(0, shared, RecordLocator.NONE, appender, indexFlusher, new ReadScope());
             test.accept(backend, segments);
         }
     }

@@ -7,8 +7,11 @@ import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.memory.EngineDisks;
 import io.twinsite.storage.memory.EventLoop;
+import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryEnvironment;
+import io.twinsite.storage.segment.SharedLog;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** One boot of the production engine on simulated disks. Its shards tick as events, and so during background tasks. */
 final class SimulatedEngine implements AutoCloseable {
@@ -29,9 +32,13 @@ final class SimulatedEngine implements AutoCloseable {
     }
 
     SimulatedEngine(EngineDisks disks, int segmentBytes, long flushBytes) {
-        environment = new MemoryEnvironment(loop, disks);
+        this(disks, segmentBytes, flushBytes, null);
+    }
+
+    SimulatedEngine(EngineDisks disks, int segmentBytes, long flushBytes, @Nullable SharedLog log) {
+        environment = new MemoryEnvironment(loop, disks, log == null ? new MemoryDisk() : (MemoryDisk) log.disk());
         engine = new LogStructuredEngine(
-                environment, OPTIONS.withFlushPolicy(flushBytes, OPTIONS.flushInterval()), segmentBytes);
+                environment, OPTIONS.withFlushPolicy(flushBytes, OPTIONS.flushInterval()), segmentBytes, log);
         tickShards();
     }
 

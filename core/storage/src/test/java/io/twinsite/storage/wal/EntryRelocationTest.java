@@ -86,7 +86,7 @@ class EntryRelocationTest {
         for (int count = 0; count < 3; count++) {
             appendBlockedEntry(1, 1);
         }
-        disk.openFile(WalSegment.getFileName(1))
+        disk.openFile(LogFile.createUnshared(1).getName())
                 .writeBlocks(2 * Disk.BLOCK_BYTES, ByteBuffer.allocate(Disk.BLOCK_BYTES));
         expectedEntries.set(1, null);
         log = WriteAheadLog.open(disk, OPTIONS);
@@ -96,7 +96,7 @@ class EntryRelocationTest {
             runBusyTurn();
         }
 
-        assertThat(disk.listFiles()).doesNotContain(WalSegment.getFileName(1));
+        assertThat(disk.listFiles()).doesNotContain(LogFile.createUnshared(1).getName());
         for (ShardLog shardLog : List.of(shard, reopenAfterPowerLoss())) {
             assertThat(shardLog.getLastLostIndex(BLOCKED_GROUP)).isEqualTo(2);
             assertEntries(shardLog);

@@ -16,7 +16,7 @@ class WriteAheadLogTest {
     private static final int BLOCKS_PER_SEGMENT = 8;
     private static final long BLOCK_BITS = (long) Disk.BLOCK_BYTES * Byte.SIZE;
     private static final WalOptions OPTIONS = new WalOptions(2, BLOCKS_PER_SEGMENT * Disk.BLOCK_BYTES, 3);
-    private static final String FIRST_FILE = WalSegment.getFileName(1);
+    private static final String FIRST_FILE = LogFile.createUnshared(1).getName();
     private static final byte[] PAYLOAD = {1, 2, 3};
 
     private final MemoryDisk disk = new MemoryDisk();
@@ -170,7 +170,7 @@ class WriteAheadLogTest {
     void refusesUnknownFormatVersion() throws IOException {
         byte[] header = new SegmentHeader(1, 0).encodeHeader();
         ByteBuffer.wrap(header).putInt(0, 99);
-        new WalSegment(disk, 1)
+        new WalSegment(disk, LogFile.createUnshared(1))
                 .appendCommit(List.of(ByteBuffer.wrap(header)), header.length, disk.allocateWriteBuffer());
 
         assertThatThrownBy(() -> WriteAheadLog.open(disk, OPTIONS))

@@ -5,6 +5,7 @@ import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.partition.state.EntryRecordParser;
 import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.shard.Shard;
 import io.twinsite.shard.ShardEnvironment;
@@ -22,6 +23,7 @@ import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DiskFull;
 import io.twinsite.storage.logstructured.LogStructuredEngine;
 import io.twinsite.storage.memory.MemoryEnvironment;
+import io.twinsite.storage.segment.SharedLog;
 import io.twinsite.storage.wal.WriteAheadLog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,10 +75,15 @@ public final class NodeProcess {
         node.getDisks().walDisk().setFreeBytes(node.getVolume()::getUsableBytes);
         node.getDisks().engine().setFreeBytes(node.getVolume()::getUsableBytes);
         diskMonitor = new DiskMonitor(node.getVolume(), SimulatedVolume.RESERVE);
+        node.getDisks().walDisk().removeAllMappings();
         wal = WriteAheadLog.open(node.getDisks().walDisk(), settings.toWalOptions(shardCount));
-        engineEnvironment = new MemoryEnvironment(scheduler, node.getDisks().engine());
+        engineEnvironment = new MemoryEnvironment(
+                scheduler, node.getDisks().engine(), node.getDisks().walDisk());
         engine = new LogStructuredEngine(
-                engineEnvironment, settings.engine().withShardCount(shardCount), settings.engineSegmentBytes());
+                engineEnvironment,
+                settings.engine().withShardCount(shardCount),
+                settings.engineSegmentBytes(),
+                new SharedLog(wal, node.getDisks().walDisk(), new EntryRecordParser()));
         dictionaries = new DictionaryRegistry(settings.compression(), Runnable::run);
         leaders = new LeaderDirectory(node.getId().site(), settings.partitionCount());
         isFlushScheduled = new boolean[shardCount];
@@ -131,6 +138,11 @@ public final class NodeProcess {
 
     public MemoryEnvironment getEngineEnvironment() {
         return engineEnvironment;
+    }
+
+    /** Returns the size of the segments that Raft keeps. The log's directory also has older ones with documents. */
+    public long getWalBytes() {
+        return wal.getDiskBytes();
     }
 
     public LeaderDirectory getLeaders() {
