@@ -30,6 +30,14 @@ describe("Node.js SDK's collections", () => {
     assert.deepEqual((await pallets.get("node-7")).content, { dock: 3 });
   });
 
+  test("accepts a key of 250 bytes after the collection's ID", async () => {
+    for (const target of [collection, bucket.scope("node").collection("pallets")]) {
+      await target.upsert("k".repeat(250), 1);
+
+      assert.equal((await target.get("k".repeat(250))).content, 1);
+    }
+  });
+
   test("reports the manager's errors by type", async () => {
     await assert.rejects(manager.createScope("node"), couchbase.ScopeExistsError);
     await assert.rejects(manager.createCollection("pallets", "node"), couchbase.CollectionExistsError);

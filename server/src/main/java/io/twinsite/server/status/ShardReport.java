@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.PartitionStatus;
 import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.partition.shard.StoreCounters;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.recovery.ReplicaRecovery;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blockedGroups the replicas that know no leader
  * @param waitingReplicaCount the replicas, followers too, whose partition started empty and waits for the other site
+ * @param counters those that are not zero
  * @param budgetUsedBytes what counts against the backlog's disk budget: the mutation logs of followers too
  * @param clockSkewMillis this node's clock minus the time of its site
  */
@@ -113,9 +115,11 @@ public record ShardReport(
                 waitingCount += blockedGroups.getLast().awaitingPeer() ? 1 : 0;
             }
         }
+        // Release 0.3.0 cannot decode a report that names a later counter. Those stay zero until cluster version 4.
+        StoreCounters counts = shard.getStoreContext().getCounters();
         var counters = Stream.of(StoreCounter.values())
-                .collect(Collectors.toMap(
-                        Function.identity(), shard.getStoreContext().getCounters()::getCount));
+                .filter(counter -> counts.getCount(counter) > 0)
+                .collect(Collectors.toMap(Function.identity(), counts::getCount));
         return new ShardReport(
                 ledPartitions,
                 blockedGroups,
