@@ -98,11 +98,9 @@ public final class FirstHandshake {
         }
     }
 
-    // An earlier release reports no sequence, but its offer reveals every write that it has trimmed.
     private boolean isAwaitingStream(StreamPosition position) {
         return isAwaited(state)
                 && !state.getValue(HeaderField.RECOVERY_STATE).hasLostHistory()
-                && position.hasReverseSequence()
                 && state.getValue(HeaderField.CHECKPOINT) < position.reverseSequence();
     }
 }

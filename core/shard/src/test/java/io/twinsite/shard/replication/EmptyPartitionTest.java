@@ -148,30 +148,6 @@ class EmptyPartitionTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"WRITTEN_AT_EMPTIED_SITE", "TRIMMED_AT_INTACT_SITE"})
-    void isRebuiltFromSiteOfEarlierRelease(History history) {
-        intact.isEarlierRelease = true;
-        intact.failOver();
-        wipeWithLinkCut(history);
-        intact.isRemoteLeaderKnown = false;
-        pair.setLinkStalled(false);
-
-        assertThat(pair.submitRepeatedly(emptied, READ, OBSERVATION)).containsOnly("OVERLOADED");
-        intact.isRemoteLeaderKnown = true;
-        assertThat(pair.submitRepeatedly(emptied, READ, OBSERVATION)).containsOnly("OVERLOADED", "original");
-    }
-
-    @Test
-    void isProvenNewBySiteOfEarlierRelease() {
-        intact.isEarlierRelease = true;
-        intact.failOver();
-        emptied.wipeDisks();
-
-        assertThat(pair.submitRepeatedly(emptied, READ, OBSERVATION)).endsWith("NOT_FOUND");
-        assertThat(emptied.getStreamId()).isEqualTo(StreamOffer.INITIAL_STREAM_ID);
-    }
-
-    @ParameterizedTest
     @EnumSource
     void recordsDocumentThatWriteUnderOverrideReplaces(History history) {
         wipeWithLinkCut(history);

@@ -73,9 +73,6 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
     /** While false, this site answers handshakes but starts none. */
     boolean isRemoteLeaderKnown = true;
 
-    /** Makes this site ignore requests for the reverse sequence from its next leadership on, as release 0.1.1 does. */
-    boolean isEarlierRelease;
-
     private final PartitionPair pair;
     private final Site site;
     private final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
@@ -348,19 +345,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
         partition.onLeadershipAcquired(partition.getAppliedIndex());
         TargetStore target = new PartitionTargetStore(partition, () -> true, InboundThrottle.NONE);
         replicator.startPartition(
-                0, new PartitionChangeSource(partition), isEarlierRelease ? omitReverseSequence(target) : target);
-    }
-
-    private static TargetStore omitReverseSequence(TargetStore target) {
-        InvocationHandler handler = (_, method, arguments) -> {
-            if (arguments != null && arguments[0] instanceof StreamOffer offer && offer.requestsReverseSequence()) {
-                arguments[0] = new StreamOffer(
-                        offer.streamId(), offer.verifiedStreamId(), offer.branchId(), 0, offer.trimmedSequence());
-            }
-            return method.invoke(target, arguments);
-        };
-        return (TargetStore)
-                Proxy.newProxyInstance(TargetStore.class.getClassLoader(), new Class<?>[] {TargetStore.class}, handler);
+                0, new PartitionChangeSource(partition), target);
     }
 
     // Reading the log also finds the deferred writes applied after their client's leader has gone.
