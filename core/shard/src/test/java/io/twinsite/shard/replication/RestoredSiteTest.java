@@ -61,6 +61,32 @@ class RestoredSiteTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void recordsOnlyTheForgottenVersionAfterRestoreOfClusterVersion1(int failoverCount) {
+        restored.writeDocument("retained", "old");
+        pair.waitUntilConverged();
+        Backup backup = UntrackedBackups.convertToVersion1(restored.createBackup());
+        for (PartitionHost host : List.of(restored, intact)) {
+            host.restoreBackup(UntrackedBackups.convertToVersion1(host.createBackup()));
+        }
+        restored.writeDocument("pallet", "forgotten");
+        pair.waitUntilConverged();
+        pair.setLinkStalled(true);
+        restored.restoreBackup(backup);
+        restored.writeDocument("retained", "new");
+        restored.writeDocument("pallet", "new");
+        pair.advanceTime(Duration.ofSeconds(1));
+
+        for (int count = 0; count < failoverCount; count++) {
+            restored.failOver();
+            pair.advanceTime(Duration.ofSeconds(1));
+        }
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void recordsForgottenVersionIfClockWasLoweredAfterBackup(boolean hasFailedOverBeforeBackup) {
         writeWithFutureClock(Duration.ofHours(1));

@@ -20,19 +20,28 @@ final class UntrackedBackups {
     private UntrackedBackups() {}
 
     static Backup convertBackup(Backup backup) {
+        return convertBackup(backup, FIRST_BRANCH_ROW, BRANCH_ROW_LIMIT, HeaderField.MAY_HAVE_FORKED.index());
+    }
+
+    /** Also removes what cluster version 1, of releases 0.1.0 and 0.1.1, did not store. */
+    static Backup convertToVersion1(Backup backup) {
+        return convertBackup(backup, new byte[0], null, HeaderField.ELAPSED_CLOCK_OFFSET.index());
+    }
+
+    private static Backup convertBackup(Backup backup, byte[] firstRowKey, byte[] rowKeyLimit, int fieldCount) {
         var engine = backup.engine().copyDurableState();
         var storage = engine.getPartition(0);
         var table = storage.getTable(Table.REPLACED_STREAMS.getId());
-        table.scanRecords(FIRST_BRANCH_ROW, BRANCH_ROW_LIMIT, Integer.MAX_VALUE, Integer.MAX_VALUE)
+        table.scanRecords(firstRowKey, rowKeyLimit, Integer.MAX_VALUE, Integer.MAX_VALUE)
                 .forEach(row -> table.deleteRecord(row.key()));
-        byte[] header = convertHeader(storage.getHeader());
+        byte[] header = convertHeader(storage.getHeader(), fieldCount);
         storage.setHeaderEncoder(() -> header);
         storage.markApplied(storage.getAppliedIndex());
         engine.flushShards();
         return new Backup(engine, backup.writes());
     }
 
-    private static byte[] convertHeader(byte[] encodedHeader) {
+    private static byte[] convertHeader(byte[] encodedHeader, int fieldCount) {
         var header = new PartitionHeader();
         ByteReader remainder = EntryCodec.readHeader(encodedHeader, header);
         for (var field : List.of(HeaderField.BRANCH_ID, HeaderField.INBOUND_BRANCH_ID)) {
@@ -40,6 +49,9 @@ final class UntrackedBackups {
                 // The lowest generation is that of the empty branch.
                 header.setValue(field, header.getValue(field) - StreamOffer.TRACKED_BRANCH_BASE + (1L << Integer.SIZE));
             }
+        }
+        for (int index = fieldCount; index < HeaderField.FIELD_COUNT; index++) {
+            header.setValue(new HeaderField.Quantity(index), 0);
         }
         var writer = new ByteWriter();
         EntryCodec.writeHeader(new PartitionHeader(), header, writer);
