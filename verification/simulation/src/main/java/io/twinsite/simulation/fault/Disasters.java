@@ -58,6 +58,7 @@ final class Disasters {
         Fault fault = scheduler.pickElement(List.of(
                 restoreWithLink,
                 new Fault("majority_loss", _ -> stopTwoNodes()),
+                new Fault("majority_loss_during_cut", _ -> stopTwoNodesDuringCut()),
                 new Fault("two_empty_disks", _ -> wipeTwoNodes()),
                 new Fault("site_restore", _ -> restartSite(Kind.RESTORE, backups::restoreSite)),
                 new Fault("site_restore_during_cut", _ -> restoreSiteDuringCut()),
@@ -97,6 +98,21 @@ final class Disasters {
         // A sole survivor may restart or lose its disk too, after which the operator must recover again.
         startOperator(() -> true);
         return () -> nodes.forEach(SimulatedNode::startProcess);
+    }
+
+    /** The two nodes return only after the recovery, with writes that the other site has not received. */
+    private Runnable stopTwoNodesDuringCut() {
+        if (hasOperator) {
+            return Fault.SKIPPED;
+        }
+        Runnable healLink = cutLink();
+        return () -> {
+            Runnable startNodes = stopTwoNodes();
+            scheduler.scheduleAfter(RECOVERY_DELAY.multipliedBy(2).toNanos(), () -> {
+                healLink.run();
+                startNodes.run();
+            });
+        };
     }
 
     /** Leaves every checker on until a recovery is forced, so a partition that elects a stale replica fails the run. */
