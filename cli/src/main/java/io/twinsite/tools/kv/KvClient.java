@@ -96,6 +96,16 @@ public final class KvClient implements AutoCloseable {
         return router.getClusterMap();
     }
 
+    /** Returns the number of nodes with an authenticated connection. Call it on the event loop. */
+    public int countConnectedNodes() {
+        return router.countConnectedNodes();
+    }
+
+    /** Returns the number of nodes that the cluster file or any cluster map has listed. Call it on the event loop. */
+    public int countKnownNodes() {
+        return router.countKnownNodes();
+    }
+
     /** Sets whether a {@link KvStatus#TEMPORARY_FAILURE} from the server is retried (the default) or delivered. */
     public void setRetriesRefusals(boolean retriesRefusals) {
         this.retriesRefusals = retriesRefusals;

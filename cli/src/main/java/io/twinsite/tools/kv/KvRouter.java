@@ -97,6 +97,14 @@ final class KvRouter {
         }
     }
 
+    int countConnectedNodes() {
+        return (int) nodes.values().stream().filter(node -> node.findReadyConnection() != null).count();
+    }
+
+    int countKnownNodes() {
+        return nodes.size();
+    }
+
     List<KvConnection> getConnections() {
         return nodes.values().stream()
                 .<KvConnection>mapMulti((node, sink) -> {

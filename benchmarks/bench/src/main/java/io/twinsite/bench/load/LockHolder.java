@@ -1,5 +1,6 @@
 package io.twinsite.bench.load;
 
+import java.util.function.LongUnaryOperator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,6 +23,9 @@ final class LockHolder {
     private static final long MAX_START_DELAY_NANOS = SECONDS.toNanos(5);
 
     private static final long PROBE_TIMEOUT_NANOS = 4 * Locking.MAX_DELAY.toNanos();
+
+    /** Ends the run even if the site never returns. */
+    private static final long MAX_FINAL_PROBE_NANOS = SECONDS.toNanos(120);
 
     private final Warehouse warehouse;
     private final Worker worker;
@@ -60,7 +64,8 @@ final class LockHolder {
         if (write.site() == site && write.outcome() != Outcome.REFUSED) {
             // The write shares its connection with the lock requests, so they arrive in the order in which they were
             // sent.
-            long delayNanos = write.endNanos() - timeline.findDueTime(write.startNanos());
+            long dueNanos = timeline.findDueTime(write.startNanos());
+            long delayNanos = warehouse.getDowntime(site).computeCountedDelay(dueNanos, write.endNanos() - dueNanos);
             warehouse.recordDelay(write, delayNanos, delayNanos);
         } else if (write.isSuccessful()) {
             warehouse.watchArrival(write, () -> {
@@ -156,10 +161,11 @@ final class LockHolder {
         }
         arrivedWrite = null;
         warehouse.beginTask();
+        LongUnaryOperator countedDelay = elapsed -> warehouse.getDowntime(site).computeCountedDelay(dueNanos, elapsed);
         Consumer<ReplicationProbe.Result> listener = result -> {
-            warehouse.recordDelay(write, result.minElapsedNanos(), result.elapsedNanos());
+            warehouse.recordDelay(write, countedDelay.applyAsLong(result.minElapsedNanos()), result.isResolved() ? countedDelay.applyAsLong(result.elapsedNanos()) : result.elapsedNanos());
             warehouse.endTask();
         };
-        new ReplicationProbe(worker, write, dueNanos, elapsed -> elapsed > PROBE_TIMEOUT_NANOS, listener).start(0);
+        new ReplicationProbe(worker, write, dueNanos, elapsed -> countedDelay.applyAsLong(elapsed) > PROBE_TIMEOUT_NANOS || (warehouse.isStopped() && elapsed > MAX_FINAL_PROBE_NANOS), listener).start(0);
     }
 }

@@ -1,6 +1,7 @@
 package io.twinsite.bench.load;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.twinsite.bench.history.Operation;
 import io.twinsite.bench.workload.KeySpace;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 /** One worker's lock holders, and the writes that other clients send to their documents. */
 final class Warehouse {
     private static final double DELETE_FRACTION = 0.01;
+    private static final long DOWNTIME_SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
     private final Worker worker;
     private final Locking locking;
@@ -24,6 +26,7 @@ final class Warehouse {
     private final int[] keyIndexes;
     private final List<LockHolder> holders = new ArrayList<>();
     private final Map<Site, ArrivalDetector> arrivalDetectors = new EnumMap<>(Site.class);
+    private final Map<Site, SiteDowntime> downtimes = Map.of(Site.EAST, new SiteDowntime(), Site.WEST, new SiteDowntime());
     private int activeTaskCount;
     private boolean isStopped;
 
@@ -48,6 +51,7 @@ final class Warehouse {
             holders.add(new LockHolder(this, worker, keyIndex));
         }
         holders.forEach(LockHolder::start);
+        sampleDowntimes();
     }
 
     /** Releases every lock. */
@@ -90,6 +94,20 @@ final class Warehouse {
                 minDelayNanos,
                 maxDelayNanos,
                 () -> "key=%s, write=%s".formatted(keys.formatKey(write.keyIndex()), write));
+    }
+
+    SiteDowntime getDowntime(Site site) {
+        return requireNonNull(downtimes.get(site));
+    }
+
+    private void sampleDowntimes() {
+        downtimes.forEach((site, downtime) -> {
+            var client = worker.getClient(site);
+            downtime.recordSample(System.nanoTime(), client.countConnectedNodes(), client.countKnownNodes());
+        });
+        if (!isIdle()) {
+            worker.scheduleTask(DOWNTIME_SAMPLE_INTERVAL_NANOS, this::sampleDowntimes);
+        }
     }
 
     void watchArrival(Operation write, Runnable onArrival) {
