@@ -14,6 +14,10 @@ follower has kept up for 250 ms.
 With 30 such conflicts on real processes, 84 of about 2,000 small writes were refused before, and none after. The catch-up took 7 and
 6 s (one run each).
 
+**A follower that stayed behind.** After its 3 s, a follower took the clients' room on purpose, because only the engine's pressure slowed its
+leader. The test passed only by its seed, and failed with 2 of 8 others. Such a follower now keeps waiting while the shard's followers make progress, and its shard withholds
+acknowledgements from 64 MiB, until the next flush begins.
+
 **Still open.** Small writes waited up to 3 s in those runs, behind the large entries of their own partition. If the losers are small and only
 the winners large, 1% were still refused: the copies of winners wait for commits, but not for room in the engine. Most of them are made
 by the drains of documents' queues, and making those wait would risk the 10 s within which a write behind a lock must land.

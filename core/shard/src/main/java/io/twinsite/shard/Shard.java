@@ -162,7 +162,7 @@ public final class Shard implements AutoCloseable {
                 (node, index, buffer, length) ->
                         transport.sendFrame(new NodeId(site, node), index, FrameKind.RAFT, buffer, length),
                 new PartitionHost());
-        persistence = new ShardPersistence(shardIndex, environment, raft, settings.retention());
+        persistence = new ShardPersistence(shardIndex, environment, raft, settings.retention(), storeContext.getFollowerPriority());
         damageBarrier = new DamageBarrier(storeContext.getStorage(), raft);
         siteSpace = new SiteSpace(settings.self(), clock, peerShards);
         catchUpRate = new CatchUpRate(storeContext.getStorage(), id.count());

@@ -1,5 +1,6 @@
 package io.twinsite.shard;
 
+import io.twinsite.partition.shard.FollowerPriority;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.LogRetention;
 import io.twinsite.raft.MultiRaft;
@@ -18,14 +19,16 @@ final class ShardPersistence {
     private final ShardStorage storage;
     private final MultiRaft raft;
     private final RetentionPolicy retentionPolicy;
+    private final FollowerPriority followers;
     private long reportedBatchNumber;
     private LogRetention retention = LogRetention.ALL_MEMBERS;
 
-    ShardPersistence(int shardIndex, ShardEnvironment environment, MultiRaft raft, RetentionPolicy retentionPolicy) {
+    ShardPersistence(int shardIndex, ShardEnvironment environment, MultiRaft raft, RetentionPolicy retentionPolicy, FollowerPriority followers) {
         this.wal = environment.wal();
         this.log = wal.getShard(shardIndex);
         this.storage = environment.engine().getShard(shardIndex);
         this.raft = raft;
+        this.followers = followers;
         this.retentionPolicy = retentionPolicy;
     }
 
@@ -36,7 +39,7 @@ final class ShardPersistence {
     // While the engine is behind, this replica acknowledges nothing, so the leaders' windows stop further entries.
     void reportDurableBatches() {
         long durableBatchNumber = log.pollDurableBatch();
-        if (durableBatchNumber > reportedBatchNumber && !storage.isUnderPressure()) {
+        if (durableBatchNumber > reportedBatchNumber && !isEngineBehind()) {
             reportedBatchNumber = durableBatchNumber;
             raft.onBatchDurable(durableBatchNumber);
         }
@@ -47,6 +50,11 @@ final class ShardPersistence {
         reportDurableBatches();
         retention = retentionPolicy.selectRetention(wal, log);
         log.reclaimSpace(this::compactLog);
+    }
+
+    // A follower leaves the last room to the clients, so its backlog causes no pressure.
+    private boolean isEngineBehind() {
+        return storage.isUnderPressure() || (storage.isNearPressure() && followers.hasOverdueFollower());
     }
 
     private void compactLog(int partition, long requestedIndex) {

@@ -20,6 +20,8 @@ public final class FollowerPriority {
 
     private final NodeClock clock;
     private long priorityEndNanos = Long.MIN_VALUE;
+    private long lastRoomNanos = Long.MIN_VALUE;
+    private long overdueEndNanos = Long.MIN_VALUE;
     private long streamTurnEndNanos = Long.MIN_VALUE;
     private long streamWaitStartNanos = NOT_WAITING;
 
@@ -30,6 +32,24 @@ public final class FollowerPriority {
     /** Records that a follower waits for room in the engine. */
     public void recordFollowerYield() {
         priorityEndNanos = clock.getMonotonicNanos() + PRIORITY_NANOS;
+    }
+
+    /** Records that a follower has waited for so long that it falls further behind unless its leader slows down. */
+    public void recordOverdueFollower() {
+        overdueEndNanos = clock.getMonotonicNanos() + PRIORITY_NANOS;
+    }
+
+    /** Records that a follower has found room for a large entry. */
+    public void recordFollowerRoom() {
+        lastRoomNanos = clock.getMonotonicNanos();
+    }
+
+    public long getLastRoomNanos() {
+        return lastRoomNanos;
+    }
+
+    public boolean hasOverdueFollower() {
+        return clock.getMonotonicNanos() < overdueEndNanos;
     }
 
     /** Records that a message of the other site waits for room in the engine. */

@@ -119,12 +119,13 @@ public final class AppliedState {
     }
 
     /**
-     * Returns whether a follower should leave the engine's remaining room to the shard's clients. It does so only for a
-     * limited time, because nothing slows its leader before the engine is under pressure.
+     * Returns whether a follower should leave the engine's remaining room to the shard's clients. One that stays behind has its leader
+     * slowed down, and takes that room only if no follower of the shard has found any for as long.
      */
     public boolean mustYieldToClients() {
         if (context.getStorage()
                 .hasRoomForCommitted(context.getResourceLimits().getPendingBytes(), fragments.getEntryBytes())) {
+            context.getFollowerPriority().recordFollowerRoom();
             return false;
         }
         long nowNanos = context.getMonotonicNanos();
@@ -132,11 +133,14 @@ public final class AppliedState {
             yieldStartNanos = nowNanos;
         }
         lastYieldNanos = nowNanos;
-        boolean mustYield = nowNanos - yieldStartNanos < MAX_YIELD_NANOS;
-        if (mustYield) {
-            context.getFollowerPriority().recordFollowerYield();
+        if (nowNanos - Math.max(yieldStartNanos, context.getFollowerPriority().getLastRoomNanos()) >= MAX_YIELD_NANOS) {
+            return false;
         }
-        return mustYield;
+        context.getFollowerPriority().recordFollowerYield();
+        if (nowNanos - yieldStartNanos >= MAX_YIELD_NANOS) {
+            context.getFollowerPriority().recordOverdueFollower();
+        }
+        return true;
     }
 
     public ReplicaClock getClock() {
