@@ -84,14 +84,14 @@ final class ClusterCommand {
     /** No replica moves for balance while its partition has an unreachable voter, or to a node without disk space, so a settled site can be unbalanced. */
     private static void requireShare(NodeName name, SitePlacement site) {
         int replicaCount = site.findNode(name.toString()).orElseThrow().replicaCount();
-        var otherHolders = site.nodes().stream()
+        var otherNodes = site.nodes().stream()
                 .filter(node -> node.replicaCount() > 0 && !node.name().equals(name.toString()))
                 .toList();
-        List<String> unreachableNodes = otherHolders.stream()
+        List<String> unreachableNodes = otherNodes.stream()
                 .filter(node -> !node.reachable())
                 .map(SitePlacement.NodePlacement::name)
                 .toList();
-        boolean lacksShare = otherHolders.stream().allMatch(node -> node.replicaCount() > replicaCount + 1);
+        boolean lacksShare = otherNodes.stream().allMatch(node -> node.replicaCount() > replicaCount + 1);
         if (lacksShare && site.nodesWithoutSpace().contains(name.toString())) {
             throw new ToolException(
                     "%s is admitted, and gets its share once its disk has more free space: replica_count=%d"

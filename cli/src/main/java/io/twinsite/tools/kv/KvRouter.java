@@ -98,7 +98,9 @@ final class KvRouter {
     }
 
     int countConnectedNodes() {
-        return (int) nodes.values().stream().filter(node -> node.findReadyConnection() != null).count();
+        return (int) nodes.values().stream()
+                .filter(node -> node.findReadyConnection() != null)
+                .count();
     }
 
     int countKnownNodes() {

@@ -20,7 +20,7 @@ final class Election {
 
     private final Replica replica;
     private final RaftContext shard;
-    private final Recovery recovery;
+    private final Recovery readmission;
     private final Runnable onElected;
     private final Set<Integer> grantingNodes = new TreeSet<>();
     private Phase phase = Phase.IDLE;
@@ -36,10 +36,10 @@ final class Election {
     /** Whether this replica, or one that requested its report, may have restarted since the last leader. */
     private boolean mayFollowRestart = true;
 
-    Election(Replica replica, Recovery recovery, Runnable onElected) {
+    Election(Replica replica, Recovery readmission, Runnable onElected) {
         this.replica = replica;
         this.shard = replica.shard;
-        this.recovery = recovery;
+        this.readmission = readmission;
         this.onElected = onElected;
     }
 
@@ -175,11 +175,11 @@ final class Election {
     private boolean canSupplyEntries() {
         boolean canServe = !replica.isDamaged() && !replica.lacksEntry();
         return !replica.isMembershipUncertain()
-                && (canServe || isCampaigning() || recovery.reports.hasVoterBehindLog());
+                && (canServe || isCampaigning() || readmission.reports.hasVoterBehindLog());
     }
 
     private boolean isAcceptable(long term, LogPosition candidateLast) {
-        return recovery.permitsVote(term, candidateLast)
+        return readmission.permitsVote(term, candidateLast)
                 && !replica.log.getLastPosition().isAfter(candidateLast)
                 && !replica.getMemberships().committed().position().isAfter(candidateLast)
                 && candidateLast.index() >= replica.getAppliedIndex();
@@ -195,7 +195,7 @@ final class Election {
                 ? RecoveryEpochs.createTermAfterRestart(replica.getTerm(), wallSeconds)
                 : replica.getTerm() + 1;
         replica.setTerm(RecoveryEpochs.selectTerm(
-                replica.log.getLastPosition().term(), minTerm, mayRepeatTerms && recovery.isLastTermEnded()));
+                replica.log.getLastPosition().term(), minTerm, mayRepeatTerms && readmission.isLastTermEnded()));
         recordVote();
         requestVotes(Phase.VOTE);
     }

@@ -20,7 +20,7 @@ final class Follower {
     private final Replica replica;
     private final RaftContext shard;
     private final GroupLog log;
-    private final Recovery recovery;
+    private final Recovery readmission;
     private @Nullable Peer leader;
 
     /** The log equals the current leader's up to here. The leader's own record of that may be stale. */
@@ -30,11 +30,11 @@ final class Follower {
     private long nextQueryMillis = NEVER;
     private long nextRepairRequestMillis;
 
-    Follower(Replica replica, Recovery recovery) {
+    Follower(Replica replica, Recovery readmission) {
         this.replica = replica;
         this.shard = replica.shard;
         this.log = replica.log;
-        this.recovery = recovery;
+        this.readmission = readmission;
         this.snapshots = new SnapshotReceiver(replica, this::queryLeader);
     }
 
@@ -65,13 +65,13 @@ final class Follower {
             case Append append -> onAppend(sender, append);
             case Commit(long commitIndex) -> onCommit(commitIndex);
             case ReadProbe(long round) -> {
-                if (!recovery.isRecovering()) {
+                if (!readmission.isRecovering()) {
                     replica.send(sender, new ReadConfirmed(round));
                 }
             }
             case Admission(long barrierIndex) -> {
-                if (recovery.isRecovering() && matchIndex >= barrierIndex) {
-                    recovery.trustDisk();
+                if (readmission.isRecovering() && matchIndex >= barrierIndex) {
+                    readmission.trustDisk();
                     isAcknowledgementDue = true;
                 }
             }
@@ -101,7 +101,7 @@ final class Follower {
     void flush() {
         if (isAcknowledgementDue && leader != null) {
             isAcknowledgementDue = false;
-            replica.sendWhenDurable(leader, new AppendAccepted(matchIndex, recovery.isRecovering()));
+            replica.sendWhenDurable(leader, new AppendAccepted(matchIndex, readmission.isRecovering()));
         }
     }
 

@@ -17,7 +17,7 @@ final class Leader {
     private final Replica replica;
     private final RaftContext shard;
     private final GroupLog log;
-    private final Recovery recovery;
+    private final Recovery readmission;
     private final FollowerSet followers;
     private final RoundSender rounds;
     private final long termStartIndex;
@@ -36,11 +36,11 @@ final class Leader {
     private long readRetryMillis;
     private long stepDownMillis = NEVER;
 
-    Leader(Replica replica, Recovery recovery) {
+    Leader(Replica replica, Recovery readmission) {
         this.replica = replica;
         this.shard = replica.shard;
         this.log = replica.log;
-        this.recovery = recovery;
+        this.readmission = readmission;
         this.termStartMillis = shard.getNowMillis();
         this.followers = new FollowerSet(replica);
         this.rounds = new RoundSender(replica, followers, reads);
@@ -106,7 +106,7 @@ final class Leader {
     void sendConfirmedReport(Peer peer) {
         reads.addRequest(0, isConfirmed -> {
             if (isConfirmed) {
-                recovery.sendReport(peer);
+                readmission.sendReport(peer);
             }
         });
         FollowerProgress follower = followers.findFollower(peer.nodeId);
@@ -284,7 +284,7 @@ final class Leader {
             replica.advanceCommitIndex(quorumIndex);
         }
         if (!removedPeers.isEmpty() && replica.getMemberships().pending().isEmpty()) {
-            removedPeers.forEach(recovery::sendReport);
+            removedPeers.forEach(readmission::sendReport);
             removedPeers.clear();
         }
     }

@@ -12,12 +12,12 @@ import io.twinsite.scheduler.WorkClass;
 final class LearnerEntries {
     private final Replica replica;
     private final Election election;
-    private final Recovery recovery;
+    private final Recovery readmission;
 
-    LearnerEntries(Replica replica, Election election, Recovery recovery) {
+    LearnerEntries(Replica replica, Election election, Recovery readmission) {
         this.replica = replica;
         this.election = election;
-        this.recovery = recovery;
+        this.readmission = readmission;
     }
 
     void onReport(Peer sender, Message.Report report) {
@@ -57,7 +57,7 @@ final class LearnerEntries {
     }
 
     private boolean needsEntries() {
-        return !recovery.isRecovering()
+        return !readmission.isRecovering()
                 && !election.isLogComplete()
                 && replica.hasStableState()
                 && replica.getMemberships().getLatest().isVoter(replica.shard.nodeId)

@@ -259,7 +259,7 @@ public final class MultiRaft {
     /** Returns whether the local replica is a member that counts toward no quorum, by the restarted-replica rule. */
     public boolean isAwaitingAdmission(int groupId) {
         RaftGroup group = findGroup(groupId);
-        return group != null && group.recovery.isRecovering() && !group.isRemoved();
+        return group != null && group.readmission.isRecovering() && !group.isRemoved();
     }
 
     /** Returns whether the voters that are reachable, or local, and pass {@code isCounted} form a quorum. */
@@ -298,7 +298,7 @@ public final class MultiRaft {
         validatePeerId(peerId);
         RaftGroup group = findGroup(groupId);
         if (group != null) {
-            group.recovery.sendReport(shard.peers.openPeer(peerId));
+            group.readmission.sendReport(shard.peers.openPeer(peerId));
         }
     }
 

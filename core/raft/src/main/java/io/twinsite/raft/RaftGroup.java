@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Routes one group's messages, peer events and timers to its roles, and switches between them. */
 final class RaftGroup implements ReplicatedLog {
     final Replica replica;
-    final Recovery recovery;
+    final Recovery readmission;
     final Follower follower;
     final Election election;
     private final RaftContext shard;
@@ -44,11 +44,11 @@ final class RaftGroup implements ReplicatedLog {
     RaftGroup(int groupId, RaftContext shard) {
         this.shard = shard;
         this.replica = new Replica(groupId, shard, shard.host.openStateMachine(groupId, this));
-        this.recovery = new Recovery(replica, this::isAuthoritative);
-        this.follower = new Follower(replica, recovery);
+        this.readmission = new Recovery(replica, this::isAuthoritative);
+        this.follower = new Follower(replica, readmission);
         this.localRebuild = new LocalRebuild(replica, follower.snapshots);
-        this.election = new Election(replica, recovery, this::becomeLeader);
-        this.learnerEntries = new LearnerEntries(replica, election, recovery);
+        this.election = new Election(replica, readmission, this::becomeLeader);
+        this.learnerEntries = new LearnerEntries(replica, election, readmission);
         this.retentionTracker = new RetentionTracker(replica);
         this.salvage = new SalvageRunner(replica);
         this.lossAcceptance = new LossAcceptanceRunner(replica);
@@ -116,7 +116,7 @@ final class RaftGroup implements ReplicatedLog {
         if (isHistoryUnconfirmed
                 && index > unconfirmedIndex
                 && getLeaderId() != 0
-                && !recovery.isRecovering()
+                && !readmission.isRecovering()
                 && replica.log.getPosition(index).term() == replica.getTerm()) {
             isHistoryUnconfirmed = false;
         }
@@ -208,7 +208,7 @@ final class RaftGroup implements ReplicatedLog {
                 joinHistory(sender, envelope);
             }
         } else if (message instanceof ReportRequest) {
-            recovery.sendReport(sender);
+            readmission.sendReport(sender);
         } else if (message instanceof Message.Request) {
             replica.send(sender, new ReportRequest());
         }
@@ -219,7 +219,7 @@ final class RaftGroup implements ReplicatedLog {
             return replica.isEmpty() && report.diskState() != DiskState.UNINITIALIZED;
         }
         // If both histories have a quorum, the higher term wins, as it does in routing and placement.
-        return term > replica.getTerm() || (getLeaderId() == 0 && recovery.canAbandonHistory());
+        return term > replica.getTerm() || (getLeaderId() == 0 && readmission.canAbandonHistory());
     }
 
     private void joinHistory(Peer sender, Envelope envelope) {
@@ -247,7 +247,7 @@ final class RaftGroup implements ReplicatedLog {
         if (term == replica.getTerm() || isValidInAnyTerm) {
             dispatchMessage(sender, message);
             if (leader == null) {
-                recovery.restartIfSuperseded();
+                readmission.restartIfSuperseded();
             }
             if (!salvage.isRunning()) {
                 onLogProgress();
@@ -261,7 +261,7 @@ final class RaftGroup implements ReplicatedLog {
         if (leader != null) {
             leader.onPeerEvent(peer, event);
         } else if (event == Peer.Event.REACHABLE) {
-            recovery.expediteRequests();
+            readmission.expediteRequests();
         } else if (peer.nodeId == follower.getLeaderId() && event == Peer.Event.FRAME_LOST) {
             follower.queryLeader();
         } else if (peer.nodeId == follower.getLeaderId()) {
@@ -293,9 +293,9 @@ final class RaftGroup implements ReplicatedLog {
         }
         localRebuild.tick();
         boolean hasLeader = follower.getLeaderId() != 0;
-        boolean needsReports = hasLeader ? recovery.isRecovering() || replica.isMembershipUncertain() : !isRemoved();
+        boolean needsReports = hasLeader ? readmission.isRecovering() || replica.isMembershipUncertain() : !isRemoved();
         if (needsReports) {
-            recovery.requestReports();
+            readmission.requestReports();
         }
         if (!hasLeader) {
             election.tick();
@@ -370,7 +370,7 @@ final class RaftGroup implements ReplicatedLog {
 
     private void completeBootstrap() {
         hasBootstrappedSinceBoot = true;
-        recovery.trustDisk();
+        readmission.trustDisk();
         election.schedulePreVote();
         isAwaitingSync = true;
         long bootstrapTerm = replica.getTerm();
@@ -393,12 +393,12 @@ final class RaftGroup implements ReplicatedLog {
             }
             case VoteRequest request -> onVoteRequest(sender, request);
             case VoteGranted granted -> {
-                recovery.reports.removeReport(sender.nodeId); // It may predate the end of the voter's recovery.
+                readmission.reports.removeReport(sender.nodeId); // It may predate the end of the voter's recovery.
                 election.onVoteGranted(sender, granted);
             }
             case ReportRequest request -> onReportRequest(sender, request);
             case Report report -> onReport(sender, report);
-            case Message.TermStarts(List<LogPosition> positions) -> recovery.forks.checkBoundaries(positions);
+            case Message.TermStarts(List<LogPosition> positions) -> readmission.forks.checkBoundaries(positions);
             case Message.RetainedLog _ -> {}
             case Message.RetentionQuery() -> {
                 if (leader != null) {
@@ -427,7 +427,7 @@ final class RaftGroup implements ReplicatedLog {
             markHistoryUnconfirmed();
         }
         election.onReportRequested();
-        recovery.sendReport(sender);
+        readmission.sendReport(sender);
         if (leader != null) {
             leader.requestProbe(sender);
         }
@@ -449,11 +449,11 @@ final class RaftGroup implements ReplicatedLog {
             throw new IllegalStateException("two leaders in one term: groupId=%d, term=%d, otherLeaderId=%d"
                     .formatted(replica.groupId, replica.getTerm(), sender.nodeId));
         }
-        boolean isForked = recovery.forks.checkLeaderMessage(message);
-        if (!isForked && recovery.forks.needsSalvage(message)) {
+        boolean isForked = readmission.forks.checkLeaderMessage(message);
+        if (!isForked && readmission.forks.needsSalvage(message)) {
             // The replica keeps its data and its part in the quorum. The leader repeats the message.
             leaveRoles();
-            salvage.saveWrites(recovery.forks::markLogSalvaged);
+            salvage.saveWrites(readmission.forks::markLogSalvaged);
         } else if (replica.getMemberships().isKnown() && !isForked) {
             election.onLeaderKnown();
             recordFirstLeader();
@@ -468,7 +468,7 @@ final class RaftGroup implements ReplicatedLog {
     private void onVoteRequest(Peer candidate, VoteRequest request) {
         if (leader != null) {
             describeLeadership(candidate);
-        } else if (recovery.isRecovering()) {
+        } else if (readmission.isRecovering()) {
             // After the loss of a disk, the candidate may be the only member that this replica knows of.
             replica.send(candidate, new ReportRequest());
         } else if (follower.getLeaderId() == 0) {
@@ -490,7 +490,7 @@ final class RaftGroup implements ReplicatedLog {
         boolean isExcluded =
                 report.memberships().isKnown() && !report.memberships().hasMember(shard.nodeId);
         boolean isRemoval = mayDeclareRemoval && isExcluded && !isMember();
-        if (isRemoval && recovery.forks.hasLaterBranch()) {
+        if (isRemoval && readmission.forks.hasLaterBranch()) {
             resetReplica(() -> {});
         } else if (isRemoval && replica.hasLogOfEarlierEpoch()) {
             resetReplica(() -> {}, /* isRetainedBySurvivor= */ true);
@@ -510,8 +510,8 @@ final class RaftGroup implements ReplicatedLog {
         if (!RecoveryEpochs.isSameEpoch(committed.term(), replica.getTerm())) {
             return false;
         }
-        recovery.forks.checkPositions(List.of(committed));
-        return recovery.forks.isTermOfLaterBranch(committed.term())
+        readmission.forks.checkPositions(List.of(committed));
+        return readmission.forks.isTermOfLaterBranch(committed.term())
                 && (committed.term() == replica.getTerm() || !reported.hasMember(shard.nodeId));
     }
 
@@ -540,12 +540,12 @@ final class RaftGroup implements ReplicatedLog {
     }
 
     private void recordReport(Peer sender, long historyId, Report report) {
-        boolean wasRecovering = recovery.isRecovering();
-        recovery.onReport(sender.nodeId, historyId, report);
-        if (recovery.mustStartHistory()) {
+        boolean wasRecovering = readmission.isRecovering();
+        readmission.onReport(sender.nodeId, historyId, report);
+        if (readmission.mustStartHistory()) {
             Bootstrap.startHistory(replica);
             completeBootstrap();
-        } else if (wasRecovering && !recovery.isRecovering()) {
+        } else if (wasRecovering && !readmission.isRecovering()) {
             election.scheduleFirstPreVote();
             follower.queryLeader();
         }
@@ -555,7 +555,7 @@ final class RaftGroup implements ReplicatedLog {
         if (leader == null) {
             replica.send(peer, new NotLeader(0));
         } else if (!leader.requestProbe(peer)) {
-            recovery.sendReport(peer);
+            readmission.sendReport(peer);
         }
     }
 
@@ -570,7 +570,7 @@ final class RaftGroup implements ReplicatedLog {
         if (isRetained && hasStableState() && replica.isLogIntact()) {
             // The survivor's disk would otherwise hold the only copy of the conflict log until the rebuild ends.
             forcedMembership = null;
-            recovery.restartRecovery();
+            readmission.restartRecovery();
             markHistoryUnconfirmed();
             replica.setTerm(term);
         } else {
@@ -589,8 +589,8 @@ final class RaftGroup implements ReplicatedLog {
         salvage.saveWrites(
                 () -> {
                     forcedMembership = null; // It was planned for the discarded data.
-                    recovery.markDiskUnverified();
-                    recovery.forks.forgetFork();
+                    readmission.markDiskUnverified();
+                    readmission.forks.forgetFork();
                     discardData();
                     markHistoryUnconfirmed();
                     onDiscarded.run();
@@ -613,7 +613,7 @@ final class RaftGroup implements ReplicatedLog {
 
     private void becomeLeader() {
         follower.snapshots.abortImport();
-        leader = new Leader(replica, recovery);
+        leader = new Leader(replica, readmission);
     }
 
     /** Steps down or stops following. {@code successorId} is the node that the leader hands over to, or 0. */
@@ -628,7 +628,7 @@ final class RaftGroup implements ReplicatedLog {
         } else {
             follower.stopFollowing();
         }
-        recovery.postponeRequests();
+        readmission.postponeRequests();
         election.onLeaderLost(successorId);
     }
 

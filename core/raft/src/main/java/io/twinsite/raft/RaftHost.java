@@ -18,7 +18,7 @@ public interface RaftHost {
     void onLeaderChanged(int groupId, int leaderId, long term);
 
     /** Returns the nodes that hold a group or have not denied that. Its empty initial members wait for them. */
-    default List<Integer> findPossibleHolders(int groupId) {
+    default List<Integer> findPossibleReplicaNodes(int groupId) {
         return List.of();
     }
 

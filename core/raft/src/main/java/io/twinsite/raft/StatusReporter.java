@@ -47,7 +47,7 @@ final class StatusReporter {
                 || group.isSuspended()
                 || needsRepair(group.replica)
                 || group.replica.isReplaying()
-                || (group.recovery.isRecovering() && !group.isRemoved());
+                || (group.readmission.isRecovering() && !group.isRemoved());
     }
 
     private static boolean needsRepair(Replica replica) {
@@ -83,20 +83,20 @@ final class StatusReporter {
         if (group.getLeaderId() != 0 || group.isRemoved()) {
             return new Diagnosis(BlockedCause.NONE, List.of());
         }
-        ReportTable reports = group.recovery.reports;
-        boolean isDamaged = needsRepair(group.replica) || group.recovery.findUnmatchedLogEnd() != null;
+        ReportTable reports = group.readmission.reports;
+        boolean isDamaged = needsRepair(group.replica) || group.readmission.findUnmatchedLogEnd() != null;
         if (isDamaged && reports.findMissingNodes().isEmpty()) {
             return new Diagnosis(BlockedCause.DATA_DAMAGED, List.of());
         } else if (reports.isMajorityLost()) {
             return new Diagnosis(BlockedCause.MAJORITY_LOST, List.of());
-        } else if (!group.recovery.isRecovering()) {
+        } else if (!group.readmission.isRecovering()) {
             return diagnoseElection(group);
         } else if (reports.hasNewerHistory()) {
             return new Diagnosis(BlockedCause.CONFLICTING_HISTORIES, List.of());
         }
         List<Integer> missingNodes = reports.findMissingNodes();
         if (reports.isGroupEmpty()) {
-            missingNodes = group.replica.shard.host.findPossibleHolders(group.replica.groupId);
+            missingNodes = group.replica.shard.host.findPossibleReplicaNodes(group.replica.groupId);
         }
         return new Diagnosis(
                 missingNodes.isEmpty() ? BlockedCause.LOG_INCOMPLETE : BlockedCause.AWAITING_REPORTS, missingNodes);
@@ -107,7 +107,7 @@ final class StatusReporter {
         if (group.election.isHandover()) {
             return new Diagnosis(BlockedCause.ELECTION_IN_PROGRESS, List.of());
         }
-        ReportTable reports = group.recovery.reports;
+        ReportTable reports = group.readmission.reports;
         Membership membership = group.replica.getMemberships().getLatest();
         List<Integer> unavailableVoters = membership.voters().stream()
                 .filter(nodeId ->

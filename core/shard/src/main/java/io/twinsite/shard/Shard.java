@@ -99,7 +99,7 @@ public final class Shard implements AutoCloseable {
     private final ReplyForwarder replyForwarder;
     private final HandoverLeases handoverLeases;
     private final SalvageStore salvageStore;
-    private IntFunction<List<Integer>> holderFinder = _ -> List.of();
+    private IntFunction<List<Integer>> replicaNodeFinder = _ -> List.of();
     private BooleanSupplier hasUnsentResponses = () -> false;
     private boolean isDrained;
 
@@ -162,7 +162,8 @@ public final class Shard implements AutoCloseable {
                 (node, index, buffer, length) ->
                         transport.sendFrame(new NodeId(site, node), index, FrameKind.RAFT, buffer, length),
                 new PartitionHost());
-        persistence = new ShardPersistence(shardIndex, environment, raft, settings.retention(), storeContext.getFollowerPriority());
+        persistence = new ShardPersistence(
+                shardIndex, environment, raft, settings.retention(), storeContext.getFollowerPriority());
         damageBarrier = new DamageBarrier(storeContext.getStorage(), raft);
         siteSpace = new SiteSpace(settings.self(), clock, peerShards);
         catchUpRate = new CatchUpRate(storeContext.getStorage(), id.count());
@@ -194,9 +195,9 @@ public final class Shard implements AutoCloseable {
         damageBarrier.reportStoredDamage();
     }
 
-    /** Sets the implementation of {@link RaftHost#findPossibleHolders}. Call it before the first frame arrives. */
-    public void setHolderFinder(IntFunction<List<Integer>> holderFinder) {
-        this.holderFinder = holderFinder;
+    /** Sets the implementation of {@link RaftHost#findPossibleReplicaNodes}. Call it before the first frame arrives. */
+    public void setReplicaNodeFinder(IntFunction<List<Integer>> replicaNodeFinder) {
+        this.replicaNodeFinder = replicaNodeFinder;
     }
 
     /** While {@code hasUnsentResponses} is true, this node stays in the clients' cluster map. */
@@ -436,8 +437,8 @@ public final class Shard implements AutoCloseable {
         }
 
         @Override
-        public List<Integer> findPossibleHolders(int groupId) {
-            return holderFinder.apply(groupId);
+        public List<Integer> findPossibleReplicaNodes(int groupId) {
+            return replicaNodeFinder.apply(groupId);
         }
 
         @Override

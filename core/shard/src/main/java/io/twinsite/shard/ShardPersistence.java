@@ -23,7 +23,12 @@ final class ShardPersistence {
     private long reportedBatchNumber;
     private LogRetention retention = LogRetention.ALL_MEMBERS;
 
-    ShardPersistence(int shardIndex, ShardEnvironment environment, MultiRaft raft, RetentionPolicy retentionPolicy, FollowerPriority followers) {
+    ShardPersistence(
+            int shardIndex,
+            ShardEnvironment environment,
+            MultiRaft raft,
+            RetentionPolicy retentionPolicy,
+            FollowerPriority followers) {
         this.wal = environment.wal();
         this.log = wal.getShard(shardIndex);
         this.storage = environment.engine().getShard(shardIndex);

@@ -57,7 +57,7 @@ record MemberRoutes(
         boolean acceptsLoss = request.parameters().getFlag("accept_loss");
         changeState(node, MemberState.LEAVING);
         if (acceptsLoss) {
-            placement.getSalvageHolders().acceptLoss(node);
+            placement.getSalvageNodes().acceptLoss(node);
         }
         return ApiResponse.ofJson(describeSite());
     }
@@ -142,7 +142,7 @@ record MemberRoutes(
                 .filter(node -> !space.canStartMoves(node, 1))
                 .map(node -> new NodeName(services.self().site().getName(), node).toString())
                 .toList();
-        SalvageHolders.Report salvage = placement.getSalvageHolders().collectReports();
+        SalvageNodes.Report salvage = placement.getSalvageNodes().collectReports();
 
         return new SitePlacement(
                 services.self().site().getName(),
@@ -151,7 +151,7 @@ record MemberRoutes(
                 replicas.countLeaderlessPartitions(),
                 nodes,
                 nodesWithoutSpace,
-                listNodes(state -> state != MemberState.REMOVED, salvage.holders()::contains),
+                listNodes(state -> state != MemberState.REMOVED, salvage.nodeNumbers()::contains),
                 listNodes(state -> state == MemberState.LEAVING, placement::hasQueuedWrites),
                 salvage.unreadableFiles());
     }

@@ -44,12 +44,12 @@ public final class MembershipService {
     private final MemberRegistry registry;
     private final MemberExchange exchange;
     private final ReplicaControl control;
-    private final SalvageHolders salvageHolders;
+    private final SalvageNodes salvageNodes;
     private final PlacementService placement;
     private final LeadershipDrain drain;
     private final NodePoll<Boolean> exitPoll;
     private final AddressProbe addressProbe;
-    private final HolderReportCollector holderReports;
+    private final ReplicaReportCollector replicaReports;
     private SortedMap<NodeId, MemberTable.Entry> appliedEntries = Collections.emptySortedMap();
     private List<Member> appliedSeeds = List.of();
     private @Nullable Deadline leavingPollDeadline;
@@ -60,18 +60,18 @@ public final class MembershipService {
         registry = new MemberRegistry(services.config());
         exchange = new MemberExchange(services, registry);
         control = new ReplicaControl(services);
-        salvageHolders = new SalvageHolders(services, registry, control);
-        placement = new PlacementService(services, registry, control, salvageHolders);
+        salvageNodes = new SalvageNodes(services, registry, control);
+        placement = new PlacementService(services, registry, control, salvageNodes);
         drain = new LeadershipDrain(services.shards(), services.leaders());
         exitPoll = NodePoll.register(
                 services, "membership.is_exiting", Boolean.class, EXIT_POLL_TIMEOUT, drain::isExiting);
         addressProbe = new AddressProbe(services, registry);
-        holderReports = new HolderReportCollector(services, registry, exchange, control, initialMemberships);
+        replicaReports = new ReplicaReportCollector(services, registry, exchange, control, initialMemberships);
     }
 
     /** Lets this site's empty partitions start without the other site's member table, on an operator's word. */
     public void trustLocalMemberTable() {
-        holderReports.trustLocalMemberTable();
+        replicaReports.trustLocalMemberTable();
     }
 
     public @Nullable MemberState findMemberState(NodeId node) {
@@ -106,7 +106,7 @@ public final class MembershipService {
             }
             exchange.startExchanges();
             if (exitDeadline != null && exitDeadline.hasExpired()) {
-                if (salvageHolders.reopenRemovalIfNeeded()) {
+                if (salvageNodes.reopenRemovalIfNeeded()) {
                     LOG.warn("this node was removed, and rejoins until its replicas and salvage files are handed over");
                 } else {
                     LOG.warn("stopping, because this node was removed; `twinsite cluster add-node` admits it again");
@@ -118,15 +118,15 @@ public final class MembershipService {
                 "addresses",
                 RELOAD_INTERVAL,
                 new ConfigReload("addresses", () -> reloadAddresses(NodeConfig.read(configFile))));
-        holderReports.attachToShards();
-        startLoop("holder-reports", holderReports::collectIfRequested);
+        replicaReports.attachToShards();
+        startLoop("replica-reports", replicaReports::collectIfRequested);
         startLoop(
                 "map-epochs",
                 new MapEpochStore(services.leaders(), services.config().dataDirectory())::storeChangedEpochs);
-        startLoop("salvage-notices", LEAVING_POLL_INTERVAL, salvageHolders::announceFiles);
-        startLoop("salvage-losses", LEAVING_POLL_INTERVAL, salvageHolders::transferLossReports);
-        startLoop("salvage-queries", LEAVING_POLL_INTERVAL, salvageHolders::queryHolders);
-        startLoop("salvage-holders", salvageHolders::storeHolders);
+        startLoop("salvage-notices", LEAVING_POLL_INTERVAL, salvageNodes::announceFiles);
+        startLoop("salvage-losses", LEAVING_POLL_INTERVAL, salvageNodes::transferLossReports);
+        startLoop("salvage-queries", LEAVING_POLL_INTERVAL, salvageNodes::queryNodes);
+        startLoop("salvage-nodes", salvageNodes::storeNodes);
         startLoop("placement", placement::executePlanIfDue);
     }
 

@@ -25,17 +25,17 @@ final class PlacementService {
     private final MemberRegistry registry;
     private final ReplicaControl control;
     private final PlacementCoordinator coordinator;
-    private final SalvageHolders salvageHolders;
+    private final SalvageNodes salvageNodes;
     private final Set<Integer> removedNodes = new HashSet<>();
     private boolean isChanging;
     private List<Integer> evacuatedNodes = List.of();
 
     PlacementService(
-            NodeServices services, MemberRegistry registry, ReplicaControl control, SalvageHolders salvageHolders) {
+            NodeServices services, MemberRegistry registry, ReplicaControl control, SalvageNodes salvageNodes) {
         this.services = services;
         this.registry = registry;
         this.control = control;
-        this.salvageHolders = salvageHolders;
+        this.salvageNodes = salvageNodes;
         this.coordinator = new PlacementCoordinator(
                 services.self().number(),
                 services.config().getReplicaLayout(),
@@ -44,8 +44,8 @@ final class PlacementService {
                 this::describeMembers);
     }
 
-    SalvageHolders getSalvageHolders() {
-        return salvageHolders;
+    SalvageNodes getSalvageNodes() {
+        return salvageNodes;
     }
 
     PlacementCoordinator getCoordinator() {
@@ -86,9 +86,9 @@ final class PlacementService {
                 removedNodes.add(node);
             } else if (removedNodes.remove(node) && entry.state() == MemberState.LEAVING) {
                 // Only a node that may need a salvage reopens its removal, and it is not connected yet.
-                salvageHolders.addHolder(node);
+                salvageNodes.addNode(node);
             } else if (entry.state() == MemberState.LEAVING) {
-                salvageHolders.queryNode(node);
+                salvageNodes.queryNode(node);
             }
         });
     }
@@ -104,7 +104,7 @@ final class PlacementService {
     /** A removed node exits, and its salvage files may hold the only copy of a write. */
     private boolean mayHavePendingSalvage(int node) {
         MemberTable.Entry entry = registry.getSiteEntries().get(node);
-        return entry != null && entry.state() == MemberState.LEAVING && salvageHolders.mayHavePendingSalvage(node);
+        return entry != null && entry.state() == MemberState.LEAVING && salvageNodes.mayHavePendingSalvage(node);
     }
 
     private void completeRemoval(int node) {

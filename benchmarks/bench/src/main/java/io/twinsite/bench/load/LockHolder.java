@@ -1,6 +1,5 @@
 package io.twinsite.bench.load;
 
-import java.util.function.LongUnaryOperator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +8,7 @@ import io.twinsite.bench.history.Outcome;
 import io.twinsite.model.Site;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,9 +163,19 @@ final class LockHolder {
         warehouse.beginTask();
         LongUnaryOperator countedDelay = elapsed -> warehouse.getDowntime(site).computeCountedDelay(dueNanos, elapsed);
         Consumer<ReplicationProbe.Result> listener = result -> {
-            warehouse.recordDelay(write, countedDelay.applyAsLong(result.minElapsedNanos()), result.isResolved() ? countedDelay.applyAsLong(result.elapsedNanos()) : result.elapsedNanos());
+            warehouse.recordDelay(
+                    write,
+                    countedDelay.applyAsLong(result.minElapsedNanos()),
+                    result.isResolved() ? countedDelay.applyAsLong(result.elapsedNanos()) : result.elapsedNanos());
             warehouse.endTask();
         };
-        new ReplicationProbe(worker, write, dueNanos, elapsed -> countedDelay.applyAsLong(elapsed) > PROBE_TIMEOUT_NANOS || (warehouse.isStopped() && elapsed > MAX_FINAL_PROBE_NANOS), listener).start(0);
+        new ReplicationProbe(
+                        worker,
+                        write,
+                        dueNanos,
+                        elapsed -> countedDelay.applyAsLong(elapsed) > PROBE_TIMEOUT_NANOS
+                                || (warehouse.isStopped() && elapsed > MAX_FINAL_PROBE_NANOS),
+                        listener)
+                .start(0);
     }
 }

@@ -26,7 +26,8 @@ final class Warehouse {
     private final int[] keyIndexes;
     private final List<LockHolder> holders = new ArrayList<>();
     private final Map<Site, ArrivalDetector> arrivalDetectors = new EnumMap<>(Site.class);
-    private final Map<Site, SiteDowntime> downtimes = Map.of(Site.EAST, new SiteDowntime(), Site.WEST, new SiteDowntime());
+    private final Map<Site, SiteDowntime> downtimes =
+            Map.of(Site.EAST, new SiteDowntime(), Site.WEST, new SiteDowntime());
     private int activeTaskCount;
     private boolean isStopped;
 

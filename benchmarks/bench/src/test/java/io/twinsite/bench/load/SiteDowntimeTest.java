@@ -37,6 +37,7 @@ class SiteDowntimeTest {
     }
 
     private long computeCountedSeconds(long dueSeconds, long delaySeconds) {
-        return downtime.computeCountedDelay(SECONDS.toNanos(dueSeconds), SECONDS.toNanos(delaySeconds)) / SECONDS.toNanos(1);
+        return downtime.computeCountedDelay(SECONDS.toNanos(dueSeconds), SECONDS.toNanos(delaySeconds))
+                / SECONDS.toNanos(1);
     }
 }

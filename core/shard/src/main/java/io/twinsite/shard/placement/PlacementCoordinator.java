@@ -115,10 +115,10 @@ public final class PlacementCoordinator {
         if (!loadHistory.isComplete()) {
             return List.of();
         }
-        List<Integer> holders = replicas.getReportingNodes().stream()
+        List<Integer> reportingNodes = replicas.getReportingNodes().stream()
                 .filter(node -> replicas.countReplicas(node) > 0)
                 .toList();
-        return LeaderBalancer.planOrders(replicas, holders, loadHistory.getSamples());
+        return LeaderBalancer.planOrders(replicas, reportingNodes, loadHistory.getSamples());
     }
 
     private List<Integer> findEvacuatedNodes(SiteReplicas replicas) {

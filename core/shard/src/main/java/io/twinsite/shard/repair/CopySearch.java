@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the possible holders of one damaged record in turn, in rounds with a growing pause between them. */
+/** Asks the possible sources of one damaged record in turn, in rounds with a growing pause between them. */
 final class CopySearch {
     private static final Duration REPLY_TIMEOUT = Duration.ofMillis(300);
     private static final Duration MIN_PAUSE = Duration.ofMillis(10);

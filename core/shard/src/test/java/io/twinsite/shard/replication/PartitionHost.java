@@ -10,7 +10,6 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
-import io.twinsite.model.StreamOffer;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.Partition;
@@ -40,8 +39,6 @@ import io.twinsite.shard.space.InboundThrottle;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.memory.MemoryEngine;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -344,8 +341,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
         partition.apply(partition.getAppliedIndex() + 1, new byte[0], 0);
         partition.onLeadershipAcquired(partition.getAppliedIndex());
         TargetStore target = new PartitionTargetStore(partition, () -> true, InboundThrottle.NONE);
-        replicator.startPartition(
-                0, new PartitionChangeSource(partition), target);
+        replicator.startPartition(0, new PartitionChangeSource(partition), target);
     }
 
     // Reading the log also finds the deferred writes applied after their client's leader has gone.

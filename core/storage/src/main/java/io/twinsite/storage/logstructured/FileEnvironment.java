@@ -6,8 +6,8 @@ import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
+import io.twinsite.storage.keyvalue.RebuildingStore;
 import io.twinsite.storage.keyvalue.RocksConfiguration;
-import io.twinsite.storage.keyvalue.SalvagingStore;
 import io.twinsite.storage.segment.SegmentDirectory;
 import io.twinsite.storage.segment.SegmentDisk;
 import java.nio.file.Path;
@@ -45,7 +45,7 @@ final class FileEnvironment implements EngineEnvironment {
 
     @Override
     public KeyValueStore openStore() {
-        var store = new SalvagingStore(directory.resolve("rocksdb"), partitionCount, this::createRocksConfiguration);
+        var store = new RebuildingStore(directory.resolve("rocksdb"), partitionCount, this::createRocksConfiguration);
         startLoop("engine-scrub", store::runRound);
         return store;
     }

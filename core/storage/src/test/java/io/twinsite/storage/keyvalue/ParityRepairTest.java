@@ -25,7 +25,7 @@ class ParityRepairTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<byte[], byte[]> expectedValues = new TreeMap<>(Arrays::compareUnsigned);
     private RocksDirectories directories;
-    private SalvagingStore store;
+    private RebuildingStore store;
 
     @BeforeEach
     void fillStore(@TempDir Path root) {
@@ -145,6 +145,6 @@ class ParityRepairTest {
     }
 
     private void openStore() {
-        store = new SalvagingStore(directories.current(), PARTITION_COUNT, RocksFiles::createConfiguration);
+        store = new RebuildingStore(directories.current(), PARTITION_COUNT, RocksFiles::createConfiguration);
     }
 }

@@ -75,7 +75,7 @@ public final class RocksFiles {
         }
     }
 
-    static void runScrubPass(SalvagingStore store) {
+    static void runScrubPass(RebuildingStore store) {
         long passCount = store.getScrubProgress().completedPassCount();
         waitUntil(() -> {
             var _ = store.runRound();

@@ -107,8 +107,8 @@ public final class NodeProcess {
             close();
             throw failure;
         }
-        var holders = HolderReports.startCollecting(cluster, node, this, clock);
-        shards.forEach(shard -> shard.setHolderFinder(holders::findNodes));
+        var holders = ReplicaReports.startCollecting(cluster, node, this, clock);
+        shards.forEach(shard -> shard.setReplicaNodeFinder(holders::findNodes));
         if (cluster.hasCoordinators()) {
             new SimulatedPlacement(cluster, node, this, clock).schedulePoll();
         }

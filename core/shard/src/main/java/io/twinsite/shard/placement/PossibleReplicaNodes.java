@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Tells a node's empty Raft groups which members of the site may hold them, so that a partition that has moved gets no
  * second history on its initial members. The host collects reports only while a group asks. Thread-safe.
  */
-public final class PossibleHolders {
+public final class PossibleReplicaNodes {
     private static final long REPORT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private record Reports(List<Integer> members, @Nullable SiteReplicas replicas, long receivedNanos) {}
@@ -20,7 +20,7 @@ public final class PossibleHolders {
     private volatile Reports latestReports;
 
     /** {@code members} are the node numbers of the site, as far as this node knows them. */
-    public PossibleHolders(NodeClock clock, List<Integer> members) {
+    public PossibleReplicaNodes(NodeClock clock, List<Integer> members) {
         this.clock = clock;
         this.latestReports = new Reports(members, null, 0);
     }

@@ -119,7 +119,7 @@ final class Recovery {
      */
     void requestReports() {
         if (shard.getNowMillis() >= nextRequestMillis) {
-            // An empty group is started by a report that arrives once the host has found no holder.
+            // An empty group is started by a report that arrives once the host has found no node with a replica.
             nextRequestMillis = shard.getNowMillis()
                     + (reports.isGroupEmpty()
                             ? shard.settings.electionTimeoutMillis() / EMPTY_GROUP_POLLS_PER_TIMEOUT
@@ -215,7 +215,7 @@ final class Recovery {
         return memberships.isKnown()
                 && Bootstrap.selectFirstLeader(memberships.getLatest()) == shard.nodeId
                 && reports.isGroupEmpty()
-                && shard.host.findPossibleHolders(replica.groupId).isEmpty();
+                && shard.host.findPossibleReplicaNodes(replica.groupId).isEmpty();
     }
 
     /** Returns whether this replica has nothing to lose, or evidence that its history cannot elect a leader. */

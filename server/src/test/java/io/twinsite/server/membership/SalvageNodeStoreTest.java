@@ -10,19 +10,19 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SalvageHolderStoreTest {
+class SalvageNodeStoreTest {
     @TempDir
     Path directory;
 
     @Test
     void keepsEveryAnnouncedFileAcrossRestart() {
-        var store = new SalvageHolderStore(directory);
+        var store = new SalvageNodeStore(directory);
         store.addFiles(2, List.of("a", "b"));
         store.addFiles(2, List.of("a"));
         store.addFiles(3, List.of());
         store.storeChangedNodes();
 
-        var reopened = new SalvageHolderStore(directory);
+        var reopened = new SalvageNodeStore(directory);
 
         assertThat(reopened.listNodes()).containsExactly(2, 3);
         assertThat(reopened.listFiles(2)).containsExactly("a", "b");
@@ -31,7 +31,7 @@ class SalvageHolderStoreTest {
 
     @Test
     void keepsFileThatWasAnnouncedDuringQuery() {
-        var store = new SalvageHolderStore(directory);
+        var store = new SalvageNodeStore(directory);
         store.addFiles(2, List.of("queried", "later"));
 
         store.replaceFiles(2, List.of("queried"), List.of(), false);
@@ -45,6 +45,6 @@ class SalvageHolderStoreTest {
     void readsHoldersWithoutFileNames() throws IOException {
         Files.writeString(directory.resolve("salvage-holders.json"), "{\"nodes\": [2]}");
 
-        assertThat(new SalvageHolderStore(directory).listFiles(2)).containsExactly(SalvageDirectory.UNNAMED_FILES);
+        assertThat(new SalvageNodeStore(directory).listFiles(2)).containsExactly(SalvageDirectory.UNNAMED_FILES);
     }
 }

@@ -16,28 +16,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps, across restarts, which nodes of this site have pending salvage, and the names of their files. Thread-safe. */
-final class SalvageHolderStore {
-    private static final Logger LOG = LoggerFactory.getLogger(SalvageHolderStore.class);
+final class SalvageNodeStore {
+    private static final Logger LOG = LoggerFactory.getLogger(SalvageNodeStore.class);
     private static final String FILE_NAME = "salvage-holders.json";
 
     /** Release 0.3.0 stored only {@code nodes}. */
-    record StoredHolders(List<Integer> nodes, Map<Integer, List<String>> fileNames) {}
+    record StoredNodes(List<Integer> nodes, Map<Integer, List<String>> fileNames) {}
 
     private final Path file;
     private final NavigableMap<Integer, List<String>> fileNamesByNode = new ConcurrentSkipListMap<>();
     private Map<Integer, List<String>> storedFileNames;
 
-    SalvageHolderStore(Path dataDirectory) {
+    SalvageNodeStore(Path dataDirectory) {
         file = dataDirectory.resolve(FILE_NAME);
         try {
             if (Files.exists(file)) {
-                var stored = ConfigFiles.read(file, StoredHolders.class, Map.of("file_names", Map.of()));
+                var stored = ConfigFiles.read(file, StoredNodes.class, Map.of("file_names", Map.of()));
                 for (int node : stored.nodes()) {
                     addFiles(node, stored.fileNames().getOrDefault(node, List.of(SalvageDirectory.UNNAMED_FILES)));
                 }
             }
         } catch (ConfigException exception) {
-            LOG.warn("the salvage holders will be taken from the other nodes: {}", exception.getMessage());
+            LOG.warn("the nodes with salvage files will be taken from the other nodes: {}", exception.getMessage());
         }
         storedFileNames = Map.copyOf(fileNamesByNode);
     }
@@ -54,15 +54,16 @@ final class SalvageHolderStore {
 
     /**
      * Applies the answer of {@code node} to a query for {@code queriedFiles}. Files that it has announced since the query
-     * stay listed. {@code isHolder} keeps the node listed even without a file.
+     * stay listed. {@code staysListed} keeps the node listed even without a file.
      */
-    synchronized void replaceFiles(int node, List<String> queriedFiles, List<String> pendingFiles, boolean isHolder) {
+    synchronized void replaceFiles(
+            int node, List<String> queriedFiles, List<String> pendingFiles, boolean staysListed) {
         List<String> fileNames = Stream.concat(
                         listFiles(node).stream().filter(name -> !queriedFiles.contains(name)), pendingFiles.stream())
                 .distinct()
                 .sorted()
                 .toList();
-        if (isHolder || !fileNames.isEmpty()) {
+        if (staysListed || !fileNames.isEmpty()) {
             fileNamesByNode.put(node, fileNames);
         } else {
             removeNode(node);
@@ -85,7 +86,7 @@ final class SalvageHolderStore {
     void storeChangedNodes() {
         var currentFileNames = new TreeMap<>(fileNamesByNode);
         if (!currentFileNames.equals(storedFileNames)) {
-            ConfigFiles.write(file, new StoredHolders(List.copyOf(currentFileNames.keySet()), currentFileNames));
+            ConfigFiles.write(file, new StoredNodes(List.copyOf(currentFileNames.keySet()), currentFileNames));
             storedFileNames = currentFileNames;
         }
     }

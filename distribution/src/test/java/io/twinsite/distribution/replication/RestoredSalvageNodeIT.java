@@ -4,12 +4,12 @@ import io.twinsite.distribution.fixture.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-class RestoredSalvageHolderIT {
+class RestoredSalvageNodeIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();
 
     @Test
     void alertsIfReplacementHasSalvageDirectoryWithoutPendingFiles() {
-        WipedSalvageHolderIT.replaceHolderDiskAndRequireAlert(CLUSTER, "mv \"$1\" \"$1.old\"; mkdir -p \"$1/salvage\"");
+        WipedSalvageNodeIT.replaceHolderDiskAndRequireAlert(CLUSTER, "mv \"$1\" \"$1.old\"; mkdir -p \"$1/salvage\"");
     }
 }

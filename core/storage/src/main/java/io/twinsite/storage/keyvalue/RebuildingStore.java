@@ -24,11 +24,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A RocksDB database that survives damage to its files. RocksDB can neither compact nor drop a damaged file, so a
- * <em>salvage</em> copies the readable records into a new database, which replaces the old one. Reads and commits
+ * <em>rebuild</em> copies the readable records into a new database, which replaces the old one. Reads and commits
  * continue meanwhile. Only the partitions that lose records are reported as damaged.
  */
-public final class SalvagingStore implements KeyValueStore {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SalvagingStore.class);
+public final class RebuildingStore implements KeyValueStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RebuildingStore.class);
     private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final long RETRY_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -48,7 +48,7 @@ public final class SalvagingStore implements KeyValueStore {
 
     private volatile RocksStore store;
     private volatile @Nullable StoreCopy copy;
-    private volatile @Nullable String salvageCause;
+    private volatile @Nullable String rebuildCause;
     private volatile @Nullable RuntimeException failure;
     private volatile boolean isSpaceScarce;
     private boolean isReopened;
@@ -59,11 +59,11 @@ public final class SalvagingStore implements KeyValueStore {
      *
      * @throws CorruptionException if damage keeps it from opening and may cover every partition
      */
-    public SalvagingStore(Path directory, int partitionCount, Supplier<RocksConfiguration> configurationFactory) {
+    public RebuildingStore(Path directory, int partitionCount, Supplier<RocksConfiguration> configurationFactory) {
         directories = new RocksDirectories(directory);
         opener = new RocksOpener(directories, partitionCount, configurationFactory);
         store = opener.openAfterStart();
-        scrubber = new RocksScrubber(directory, this::listImmutableFiles, this::requestSalvage);
+        scrubber = new RocksScrubber(directory, this::listImmutableFiles, this::requestRebuild);
         store.getLostRanges().reportRanges(damage);
     }
 
@@ -105,12 +105,12 @@ public final class SalvagingStore implements KeyValueStore {
 
     @Override
     public @Nullable List<KeyRange> listLostRanges(int partition) {
-        return salvageCause == null ? store.listLostRanges(partition) : null;
+        return rebuildCause == null ? store.listLostRanges(partition) : null;
     }
 
     @Override
     public boolean hasUnlocatedDamage() {
-        return salvageCause != null;
+        return rebuildCause != null;
     }
 
     @Override
@@ -129,13 +129,13 @@ public final class SalvagingStore implements KeyValueStore {
         runLocked(accessLock.readLock(), () -> store.setSpaceScarce(isScarce));
     }
 
-    /** Takes one step of the salvage or the scrub, and returns the nanoseconds to wait. One thread may call it. */
+    /** Takes one step of the rebuild or the scrub, and returns the nanoseconds to wait. One thread may call it. */
     public long runRound() {
         if (failure != null) {
             return RETRY_INTERVAL_NANOS;
         }
         try {
-            return salvageCause == null ? continueScrub() : continueSalvage();
+            return rebuildCause == null ? continueScrub() : continueRebuild();
         } catch (FailedWriteException exception) {
             failure = exception;
             return RETRY_INTERVAL_NANOS;
@@ -152,10 +152,10 @@ public final class SalvagingStore implements KeyValueStore {
         runExclusively(this::closeStore);
     }
 
-    private void requestSalvage(String cause) {
-        if (salvageCause == null) {
+    private void requestRebuild(String cause) {
+        if (rebuildCause == null) {
             LOGGER.error("RocksDB is damaged, and its readable records will be copied: cause={}", cause);
-            salvageCause = cause;
+            rebuildCause = cause;
         }
     }
 
@@ -180,7 +180,7 @@ public final class SalvagingStore implements KeyValueStore {
         return Math.clamp(nextScrubNanos - System.nanoTime(), 0, POLL_INTERVAL_NANOS);
     }
 
-    private long continueSalvage() {
+    private long continueRebuild() {
         StoreCopy runningCopy = copy;
         long requiredBytes = MIN_FREE_BYTES + (runningCopy == null ? store.getDiskBytes() : 0);
         long usableBytes = directories.current().toFile().getUsableSpace();
@@ -213,7 +213,7 @@ public final class SalvagingStore implements KeyValueStore {
         replaceStore(opener::installCopy);
         isReopened = false;
         store.getLostRanges().reportRanges(damage);
-        salvageCause = null;
+        rebuildCause = null;
         scrubber.abandonPass();
         nextScrubNanos = System.nanoTime();
         LOGGER.warn("replaced RocksDB's damaged files: directory={}", directories.current());
@@ -249,7 +249,7 @@ public final class SalvagingStore implements KeyValueStore {
         if (isReopened) {
             throw refusal;
         }
-        requestSalvage(String.valueOf(refusal.getMessage()));
+        requestRebuild(String.valueOf(refusal.getMessage()));
         replaceStore(opener::openWithoutCompactions);
         isReopened = true;
     }
@@ -259,7 +259,7 @@ public final class SalvagingStore implements KeyValueStore {
         try {
             store = storeFactory.get();
         } catch (RuntimeException exception) {
-            // Not a CorruptionException, because the next start can salvage a database that does not open.
+            // Not a CorruptionException, because the next start can rebuild a database that does not open.
             failure = new StorageException("cannot reopen RocksDB: directory=" + directories.current(), exception);
             throwIfFailed();
         }
@@ -286,7 +286,7 @@ public final class SalvagingStore implements KeyValueStore {
         } catch (DamagedPartitionException exception) {
             // A lost key range has no cause, and no damaged file.
             if (exception.getCause() != null) {
-                requestSalvage(String.valueOf(exception.getMessage()));
+                requestRebuild(String.valueOf(exception.getMessage()));
             }
             throw exception;
         } finally {

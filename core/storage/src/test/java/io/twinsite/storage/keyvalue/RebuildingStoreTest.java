@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SalvagingStoreTest {
+class RebuildingStoreTest {
     private static final int PARTITION_COUNT = 16;
     private static final int RECORDS_PER_PARTITION = 64;
     private static final int TABLE_ID = 3;
@@ -36,7 +36,7 @@ class SalvagingStoreTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final NavigableMap<byte[], byte[]> expectedValues = new TreeMap<>(Arrays::compareUnsigned);
     private RocksDirectories directories;
-    private SalvagingStore store;
+    private RebuildingStore store;
 
     @BeforeEach
     void createStore(@TempDir Path root) {
@@ -120,7 +120,7 @@ class SalvagingStoreTest {
             writeRecords(TABLE_ID, 1, 100);
             store.close();
             var _ = RocksFiles.flushFamily(directories.current(), "default");
-            store = new SalvagingStore(
+            store = new RebuildingStore(
                     directories.current(),
                     PARTITION_COUNT,
                     fileCount < 3
@@ -492,7 +492,7 @@ class SalvagingStoreTest {
     }
 
     private void openStore() {
-        store = new SalvagingStore(directories.current(), PARTITION_COUNT, RocksFiles::createConfiguration);
+        store = new RebuildingStore(directories.current(), PARTITION_COUNT, RocksFiles::createConfiguration);
     }
 
     private void restartStore() {

@@ -11,13 +11,13 @@ import io.twinsite.tools.api.ApiRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-class WipedLeavingHolderIT {
+class WipedLeavingSalvageNodeIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();
 
     @Test
     void alertsIfHolderOfPendingSalvageFilesIsWipedDuringItsRemoval() {
-        WipedSalvageHolderIT.createHolder(CLUSTER);
+        WipedSalvageNodeIT.createHolder(CLUSTER);
         CLUSTER.runTwinsite("cluster", "add-node", "west-4").assertSuccess();
         CLUSTER.killAndEditDisk("west-1", "rm -r \"$1\"");
         CLUSTER.getClient("west").fetchJson(ApiRequest.post(ApiPaths.NODE_REMOVE, "west-1"), SitePlacement.class);

@@ -6,7 +6,7 @@ import io.twinsite.server.gateway.Blocking;
 import io.twinsite.server.gateway.NodePoll;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.peer.NodeId;
-import io.twinsite.shard.placement.PossibleHolders;
+import io.twinsite.shard.placement.PossibleReplicaNodes;
 import io.twinsite.shard.placement.SiteReplicas;
 import java.time.Duration;
 import java.util.List;
@@ -14,22 +14,22 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Supplies {@link PossibleHolders} with the replica reports of this site's members. A node with an empty disk knows only
+ * Supplies {@link PossibleReplicaNodes} with the replica reports of this site's members. A node with an empty disk knows only
  * the initial members, so it first needs the member tables of those that report, and of a majority of the other site.
  */
-final class HolderReportCollector {
+final class ReplicaReportCollector {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final NodeServices services;
     private final MemberRegistry registry;
     private final MemberExchange exchange;
     private final ReplicaControl control;
-    private final PossibleHolders holders;
+    private final PossibleReplicaNodes possibleNodes;
     private final EmptyPartitionStarter starter;
     private final AtomicBoolean isLocalTableTrusted = new AtomicBoolean();
     private final NodePoll<Boolean> override;
 
-    HolderReportCollector(
+    ReplicaReportCollector(
             NodeServices services,
             MemberRegistry registry,
             MemberExchange exchange,
@@ -40,7 +40,7 @@ final class HolderReportCollector {
         this.exchange = exchange;
         this.control = control;
         this.starter = new EmptyPartitionStarter(services, registry, control, initialMemberships);
-        this.holders = new PossibleHolders(services.clock(), listSiteMembers());
+        this.possibleNodes = new PossibleReplicaNodes(services.clock(), listSiteMembers());
         this.override = NodePoll.register(
                 services,
                 "membership.trust_local_table",
@@ -51,7 +51,8 @@ final class HolderReportCollector {
 
     /** Call it after the shards have opened, and before they connect to other nodes. */
     void attachToShards() {
-        Blocking.awaitResult(services.shards().updateAllShards(shard -> shard.setHolderFinder(holders::findNodes)));
+        Blocking.awaitResult(
+                services.shards().updateAllShards(shard -> shard.setReplicaNodeFinder(possibleNodes::findNodes)));
     }
 
     void trustLocalMemberTable() {
@@ -60,7 +61,7 @@ final class HolderReportCollector {
     }
 
     void collectIfRequested() {
-        boolean isRequested = holders.pollRequest() || starter.hasLeaderlessPartition();
+        boolean isRequested = possibleNodes.pollRequest() || starter.hasLeaderlessPartition();
         if (!isRequested || !(isLocalTableTrusted.get() || hasPeerSiteTable())) {
             return;
         }
@@ -68,7 +69,7 @@ final class HolderReportCollector {
         if (replicas.getReportingNodes().stream()
                 .allMatch(node ->
                         exchange.hasMergedTableOf(new NodeId(services.self().site(), node)))) {
-            holders.recordReports(listSiteMembers(), replicas);
+            possibleNodes.recordReports(listSiteMembers(), replicas);
             if (replicas.getReportingNodes().containsAll(listSiteMembers())) {
                 starter.startEmptyPartitions(replicas);
             }

@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * Tracks the pending salvage files of this site's nodes, which may hold the only copy of a write. The other nodes list a
  * file until its node has reinserted it, or has stored a loss report. A node that leaves passes its loss reports on.
  */
-final class SalvageHolders {
-    private static final Logger LOG = LoggerFactory.getLogger(SalvageHolders.class);
+final class SalvageNodes {
+    private static final Logger LOG = LoggerFactory.getLogger(SalvageNodes.class);
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(1);
 
     record Notice(int node, List<String> fileNames) {}
@@ -29,13 +29,13 @@ final class SalvageHolders {
     /** {@code isRetained} means that the node has replicas or loss reports to hand over before its removal. */
     record Answer(List<String> pendingFiles, boolean isRetained) {}
 
-    /** {@code holders} are the nodes known to have pending files; {@code unreadableFiles} have the form NODE:PATH. */
-    record Report(List<Integer> holders, List<String> unreadableFiles) {}
+    /** {@code nodeNumbers} are the nodes known to have pending files; {@code unreadableFiles} have the form NODE:PATH. */
+    record Report(List<Integer> nodeNumbers, List<String> unreadableFiles) {}
 
     private final NodeServices services;
     private final MemberRegistry registry;
     private final ReplicaControl control;
-    private final SalvageHolderStore store;
+    private final SalvageNodeStore store;
     private final NodePoll<Report> reportPoll;
     private final Procedure<Query, Answer> fileQuery;
     private final Procedure<Notice, Boolean> fileNotice;
@@ -45,11 +45,11 @@ final class SalvageHolders {
     /** Whether this node has reopened its removal, and its replicas count as pending salvage. */
     private volatile boolean isRemovalReopened;
 
-    SalvageHolders(NodeServices services, MemberRegistry registry, ReplicaControl control) {
+    SalvageNodes(NodeServices services, MemberRegistry registry, ReplicaControl control) {
         this.services = services;
         this.registry = registry;
         this.control = control;
-        this.store = new SalvageHolderStore(services.config().dataDirectory());
+        this.store = new SalvageNodeStore(services.config().dataDirectory());
         this.reportPoll = NodePoll.register(
                 services, "membership.report_salvage", Report.class, QUERY_TIMEOUT, this::createReport);
         this.fileQuery =
@@ -116,7 +116,7 @@ final class SalvageHolders {
     }
 
     /** Lists a node that has reopened its removal, and is not connected yet. */
-    void addHolder(int node) {
+    void addNode(int node) {
         store.addFiles(node, List.of());
     }
 
@@ -125,18 +125,18 @@ final class SalvageHolders {
         callSiteNodes(lossAcceptance, node);
     }
 
-    void queryHolders() {
+    void queryNodes() {
         store.listNodes().forEach(this::queryNode);
     }
 
-    void storeHolders() {
+    void storeNodes() {
         store.storeChangedNodes();
     }
 
     /** Returns whether the removal of {@code node} must wait. */
     boolean mayHavePendingSalvage(int node) {
         // The query comes last, because another node's query can replace a listed file by a loss report.
-        boolean isListed = collectReports().holders().contains(node);
+        boolean isListed = collectReports().nodeNumbers().contains(node);
         return !queryNode(node) || isListed || store.listNodes().contains(node);
     }
 
@@ -161,13 +161,13 @@ final class SalvageHolders {
 
     /** Merges the reports of the site's nodes, because one that was down or not yet added has missed the notices. */
     Report collectReports() {
-        var holders = new TreeSet<>(store.listNodes());
+        var nodeNumbers = new TreeSet<>(store.listNodes());
         var unreadableFiles = new ArrayList<String>();
         for (Report report : reportPoll.collectReports(listSiteNodes()).values()) {
-            holders.addAll(report.holders());
+            nodeNumbers.addAll(report.nodeNumbers());
             unreadableFiles.addAll(report.unreadableFiles());
         }
-        return new Report(List.copyOf(holders), unreadableFiles);
+        return new Report(List.copyOf(nodeNumbers), unreadableFiles);
     }
 
     private Report createReport() {

@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-class WipedSalvageHolderIT {
+class WipedSalvageNodeIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();
 
