@@ -1,10 +1,13 @@
 package io.twinsite.partition;
 
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
+import io.twinsite.model.MetadataView;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.PartitionMode;
+import io.twinsite.partition.api.ReadCallback;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SmallWrite;
@@ -64,6 +67,7 @@ final class PartitionLeader {
     private final ShardContext context;
     private final LeaderState state;
     private final Replies replies;
+    private final MetadataView readMetadata = new MetadataView();
     private final LocalWriter localWriter;
     private final LockManager locks;
     private final PartitionClock clock;
@@ -267,7 +271,7 @@ final class PartitionLeader {
             if (isConfirmed && expirer.isCommittedDue(get.key()) && tryAnswerExpiredRead(get, callback)) {
                 return;
             }
-            response = isConfirmed ? readDocument(get) : Replies.NOT_LEADER;
+            response = isConfirmed ? readDocument(get, callback) : Replies.NOT_LEADER;
         } catch (DamagedDocumentException _) {
             damageCheck.holdRequest(get, callback);
             return;
@@ -275,7 +279,9 @@ final class PartitionLeader {
             state.reportDamage(damage);
             response = Replies.NOT_LEADER;
         }
-        callback.accept(response);
+        if (response != null) {
+            callback.accept(response);
+        }
     }
 
     /** Returns false if a committed lock or queue keeps the document visible. */
@@ -314,13 +320,18 @@ final class PartitionLeader {
     }
 
     // After a read-index the committed state holds every acknowledged write, so a read need not wait for later ones.
-    private Response readDocument(Request.Get get) {
+    // Returns null if the callback has taken the document from views.
+    private @Nullable Response readDocument(Request.Get get, Consumer<Response> callback) {
         var documents = state.getCommitted().getStorage().getDocuments();
         var refusal = context.getResourceLimits().checkDocumentLoad();
         if (refusal != null && documents.estimateSizeBytes(get.key()) > MAX_UNLIMITED_READ_BYTES) {
             return refusal;
         }
         context.countEvent(StoreCounter.READS);
+        var view = get.omitsAttributes() ? documents.viewContent(get.key(), readMetadata) : null;
+        if (view != null) {
+            return offerView(get.key(), view, callback);
+        }
         var document = get.omitsAttributes()
                 ? documents.getDocumentWithoutAttributes(get.key())
                 : get.includeBody() ? documents.getDocument(get.key()) : documents.getDocumentWithoutBody(get.key());
@@ -331,6 +342,17 @@ final class PartitionLeader {
         context.getResourceLimits().addReadBytes(stored.getSizeBytes());
         var content = state.getBodyDecoder().decodeContent(stored);
         return locks.createReadResponse(get.key(), new Document(get.key(), document.metadata(), content));
+    }
+
+    private @Nullable Response offerView(Key key, ContentView content, Consumer<Response> callback) {
+        context.getResourceLimits().addReadBytes(content.getSizeBytes());
+        state.getBodyDecoder().decodeView(content);
+        if (callback instanceof ReadCallback viewer
+                && !locks.hasCommittedRecord(key)
+                && viewer.tryCompleteRead(readMetadata, content)) {
+            return null;
+        }
+        return locks.createReadResponse(key, new Document(key, readMetadata.toMetadata(), content.decodeContent()));
     }
 
     // The random delay keeps the partitions of a node from all purging in the same turn.

@@ -2,6 +2,7 @@ package io.twinsite.storage;
 
 import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -48,6 +49,14 @@ public interface DocumentTable {
     /** Like {@link #getDocument}, with metadata that may be that of {@link #tryReadCachedMetadata}. Usually reads one record. */
     default @Nullable Document getDocumentWithoutAttributes(Key key) {
         return getDocument(key);
+    }
+
+    /**
+     * Like {@link #getDocumentWithoutAttributes}, but copies the metadata to {@code metadata}, and returns a view that is
+     * valid until the shard's next read. Returns null, and reads nothing, unless the document is live and small.
+     */
+    default @Nullable ContentView viewContent(Key key, MetadataView metadata) {
+        return null;
     }
 
     /** Returns at least the stored size of the body and the user attributes of {@code key}, or 0 if it is absent. */

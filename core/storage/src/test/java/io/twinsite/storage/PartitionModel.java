@@ -202,6 +202,12 @@ public final class PartitionModel {
                             previous.metadata().version(),
                             previous.metadata().vector(),
                             previous.metadata().cas());
+            var viewedMetadata = new MetadataView();
+            ContentView view = table.viewContent(key, viewedMetadata);
+            if (view != null) {
+                assertThat(new Document(key, viewedMetadata.toMetadata(), view.decodeContent()))
+                        .isEqualTo(partial);
+            }
             assertThat(table.estimateSizeBytes(key))
                     .isGreaterThanOrEqualTo(previous.content().getSizeBytes());
         }

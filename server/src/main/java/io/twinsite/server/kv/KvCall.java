@@ -1,13 +1,16 @@
 package io.twinsite.server.kv;
 
 import io.netty.buffer.ByteBuf;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Metadata;
 import io.twinsite.model.Site;
+import io.twinsite.partition.api.ReadCallback;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.WriteCallback;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvHeader;
 import io.twinsite.protocol.kv.KvMagic;
+import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.protocol.kv.OutgoingFrame;
 import io.twinsite.server.shard.ShardLatencies.Stage;
@@ -16,12 +19,14 @@ import io.twinsite.shard.admission.RequestBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One document command from its decoding to its response. For a successful write, it is that response's frame too, and is
+ * One document command from its decoding to its response. For a successful write or a small get, it is that response's frame too, and is
  * then reused. It copies the response's fields, because the collector tracks references from old objects to new ones.
  */
-final class KvCall extends TimedCallback implements OutgoingFrame, WriteCallback {
+final class KvCall extends TimedCallback implements OutgoingFrame, WriteCallback, ReadCallback {
     /** What a request holds while it waits for its response. By then the store accounts for its body. */
     static final int PENDING_BYTES = 128;
+
+    private static final int MAX_BODY_BYTES = 16 << 10;
 
     private final RequestDispatcher dispatcher;
     private ResponseOptions options = ResponseOptions.DEFAULTS;
@@ -34,6 +39,12 @@ final class KvCall extends TimedCallback implements OutgoingFrame, WriteCallback
     private long token;
     private long eastTimestamp;
     private long westTimestamp;
+    private boolean isRead;
+    private int flags;
+    private int bodyBytes;
+
+    /** The pooled copy of a get's body, until {@link #writeTo}. */
+    private @Nullable ByteBuf body;
 
     KvCall(RequestDispatcher dispatcher) {
         this.dispatcher = dispatcher;
@@ -54,6 +65,8 @@ final class KvCall extends TimedCallback implements OutgoingFrame, WriteCallback
         frameBytes = newFrameBytes;
         lookup = null;
         hasZeroToken = false;
+        isRead = false;
+        bodyBytes = 0;
     }
 
     /** Runs on the connection's event loop, after {@link #writeTo}. */
@@ -86,7 +99,7 @@ final class KvCall extends TimedCallback implements OutgoingFrame, WriteCallback
     }
 
     int getPendingBytes() {
-        return PENDING_BYTES + (lookup == null ? 0 : frameBytes);
+        return PENDING_BYTES + bodyBytes + (lookup == null ? 0 : frameBytes);
     }
 
     ResponseEncoder createEncoder() {
@@ -111,26 +124,55 @@ final class KvCall extends TimedCallback implements OutgoingFrame, WriteCallback
 
     @Override
     public void prepareWrite(Metadata written, boolean imported) {
-        cas = written.cas();
+        setResult(written);
         token = ResponseOptions.selectToken(written.timestamp(), hasZeroToken || imported);
-        eastTimestamp = written.getVectorEntry(Site.EAST);
-        westTimestamp = written.getVectorEntry(Site.WEST);
     }
 
     @Override
     public void completeWrite() {
+        sendResponse();
+    }
+
+    @Override
+    public boolean tryCompleteRead(Metadata metadata, ContentView content) {
+        if (opcode != KvOpcode.GET || content.getBodyBytes() > MAX_BODY_BYTES) {
+            return false;
+        }
+        body = dispatcher.tryCopyBody(content);
+        if (body == null) {
+            return false;
+        }
+        isRead = true;
+        bodyBytes = content.getBodyBytes();
+        flags = content.getFlags();
+        setResult(metadata);
+        sendResponse();
+        return true;
+    }
+
+    private void setResult(Metadata metadata) {
+        cas = metadata.cas();
+        eastTimestamp = metadata.getVectorEntry(Site.EAST);
+        westTimestamp = metadata.getVectorEntry(Site.WEST);
+    }
+
+    private void sendResponse() {
         recordLatencies();
         dispatcher.sendCall(this);
     }
 
+    private int getExtrasBytes() {
+        return isRead ? options.getDocumentExtrasBytes() : options.getWriteExtrasBytes();
+    }
+
     @Override
     public int getSizeBytes() {
-        return KvHeader.SIZE_BYTES + options.getWriteExtrasBytes();
+        return KvHeader.SIZE_BYTES + getExtrasBytes() + bodyBytes;
     }
 
     @Override
     public void writeTo(ByteBuf output) {
-        int extrasBytes = options.getWriteExtrasBytes();
+        int extrasBytes = getExtrasBytes();
         new KvHeader(
                         KvMagic.RESPONSE,
                         opcode,
@@ -141,8 +183,15 @@ final class KvCall extends TimedCallback implements OutgoingFrame, WriteCallback
                         0,
                         extrasBytes,
                         0,
-                        0)
+                        bodyBytes)
                 .writeTo(output);
-        options.writeExtras(token, eastTimestamp, westTimestamp, output);
+        if (body == null) {
+            options.writeExtras(token, eastTimestamp, westTimestamp, output);
+        } else {
+            options.writeDocumentExtras(flags, eastTimestamp, westTimestamp, output);
+            output.writeBytes(body);
+            body.release();
+            body = null;
+        }
     }
 }

@@ -1,6 +1,8 @@
 package io.twinsite.server.kv;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.partition.api.BodyScan;
 import io.twinsite.partition.api.ErrorCode;
@@ -130,7 +132,7 @@ final class RequestDispatcher {
     void completeCall(KvCall call, Response response) {
         try {
             if (response instanceof Response.Written) {
-                writer.sendWritten(call);
+                writer.sendCall(call);
             } else {
                 account.releaseBytes(call.getPendingBytes());
                 sendResponse(call.createEncoder(), response);
@@ -141,10 +143,20 @@ final class RequestDispatcher {
         }
     }
 
+    /** Returns a pooled copy of the body, which the account then holds, or null if that exceeds the buffer budget. */
+    @Nullable
+    ByteBuf tryCopyBody(ContentView content) {
+        return account.reserveIfAvailable(content.getBodyBytes())
+                ? channel.alloc()
+                        .ioBuffer(content.getBodyBytes())
+                        .writeBytes(content.getBodyBuffer(), content.getBodyOffset(), content.getBodyBytes())
+                : null;
+    }
+
     /** Like {@link #completeCall}, for a call that is its own response. */
     void sendCall(KvCall call) {
         try {
-            writer.sendWritten(call);
+            writer.sendCall(call);
         } catch (RuntimeException e) {
             channel.pipeline().fireExceptionCaught(e);
         }

@@ -101,7 +101,7 @@ record ResponseEncoder(ReplyFactory reply, @Nullable PathLookup lookup, Response
             return reply.createResponse(KvStatus.SUCCESS, found.getVisibleCas(), extras, NO_BYTES);
         }
         if (document.metadata().deleted()) {
-            byte[] extras = appendVector(NO_BYTES, document.metadata().vector());
+            byte[] extras = encodeVector(document.metadata().vector());
             return reply.createResponse(
                     KvStatus.NOT_FOUND, options.includeVector() ? found.getVisibleCas() : 0, extras, NO_BYTES);
         }
@@ -113,20 +113,23 @@ record ResponseEncoder(ReplyFactory reply, @Nullable PathLookup lookup, Response
     }
 
     private KvFrame encodeDocument(Document document, long cas) {
-        byte[] flags = ByteBuffer.allocate(Integer.BYTES)
-                .putInt(document.content().flags())
-                .array();
-        byte[] extras = appendVector(flags, document.metadata().vector());
+        byte[] extras = new byte[options.getDocumentExtrasBytes()];
+        VersionVector vector = document.metadata().vector();
+        options.writeDocumentExtras(
+                document.content().flags(),
+                vector.east(),
+                vector.west(),
+                Unpooled.wrappedBuffer(extras).clear());
+
         return reply.createResponse(
                 KvStatus.SUCCESS, cas, extras, document.content().body());
     }
 
-    private byte[] appendVector(byte[] extras, VersionVector vector) {
+    private byte[] encodeVector(VersionVector vector) {
         if (!options.includeVector()) {
-            return extras;
+            return NO_BYTES;
         }
-        return ByteBuffer.allocate(extras.length + ResponseOptions.VECTOR_BYTES)
-                .put(extras)
+        return ByteBuffer.allocate(ResponseOptions.VECTOR_BYTES)
                 .putLong(vector.east())
                 .putLong(vector.west())
                 .array();

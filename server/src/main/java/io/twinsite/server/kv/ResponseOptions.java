@@ -29,6 +29,19 @@ record ResponseOptions(boolean includeVector, boolean includeToken, boolean hasE
         if (includeToken) {
             output.writeLong(0).writeLong(token);
         }
+        writeVector(eastTimestamp, westTimestamp, output);
+    }
+
+    int getDocumentExtrasBytes() {
+        return Integer.BYTES + (includeVector ? VECTOR_BYTES : 0);
+    }
+
+    /** Writes the {@link #getDocumentExtrasBytes} of a response with a body. */
+    void writeDocumentExtras(int flags, long eastTimestamp, long westTimestamp, ByteBuf output) {
+        writeVector(eastTimestamp, westTimestamp, output.writeInt(flags));
+    }
+
+    private void writeVector(long eastTimestamp, long westTimestamp, ByteBuf output) {
         if (includeVector) {
             output.writeLong(eastTimestamp).writeLong(westTimestamp);
         }

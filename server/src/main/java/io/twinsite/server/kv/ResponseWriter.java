@@ -72,8 +72,8 @@ final class ResponseWriter {
         return true;
     }
 
-    /** Sends the response to a successful write, which is smaller than the bytes that {@code call} has reserved. */
-    void sendWritten(KvCall call) {
+    /** Sends a call that is its own response, which is smaller than the bytes that it has reserved. */
+    void sendCall(KvCall call) {
         enqueueFrame(call);
     }
 

@@ -42,6 +42,10 @@ final class FakeBackend implements KvBackend, ManifestSource {
         callbacks.get(index).accept(response);
     }
 
+    Consumer<Response> getCallback(int index) {
+        return callbacks.get(index);
+    }
+
     void advanceRevision() {
         setRevision(new MapRevision(revision.epoch(), revision.counter() + 1));
     }

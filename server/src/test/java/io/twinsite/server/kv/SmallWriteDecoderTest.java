@@ -6,13 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.twinsite.model.Attributes;
+import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
+import io.twinsite.model.Document;
+import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.partition.api.AttributeEdit;
+import io.twinsite.partition.api.ReadCallback;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
+import io.twinsite.partition.api.WriteCallback;
 import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.kv.KvFeature;
 import io.twinsite.protocol.kv.KvFrame;
@@ -96,6 +104,34 @@ class SmallWriteDecoderTest {
                         .mapToObj(index -> index % 7 == 0 ? -1 : index * 10)
                         .toList());
         assertThat(connection.client.receiveFrames()).hasSize(300);
+        assertThat(budget.getUsedPoolBytes()).isZero();
+    }
+
+    @Test
+    void sendsSameFramesForViewsAsForResponses() {
+        var connection = new Connection(Role.APPLICATION);
+        var metadata =
+                new DocumentMetadata(new Version(5, Site.EAST), new VersionVector(5, 4), false, 6, 0, Attributes.EMPTY);
+        var content = Content.ofRaw(Content.JSON_FLAGS, "{\"dock\":2}".getBytes(UTF_8));
+        KvFrame get = connection.client.createGet();
+        KvFrame put = connection.client.createUpsert(1);
+        List.of(get, put, get, put).forEach(connection.client::sendFrame);
+        connection.backend.answerRequest(
+                0, new Response.Found(new Document(new Key(KEY), metadata, content), false, 0));
+        connection.backend.answerRequest(1, WRITTEN);
+        List<KvFrame> expected = connection.client.receiveFrames();
+
+        boolean isTaken = ((ReadCallback) connection.backend.getCallback(2))
+                .tryCompleteRead(metadata, new ContentView().wrap(content));
+        var writeCallback = (WriteCallback) connection.backend.getCallback(3);
+        writeCallback.prepareWrite(metadata, /* imported= */ false);
+        writeCallback.completeWrite();
+
+        assertThat(isTaken).isTrue();
+        assertThat(connection.client.receiveFrames())
+                .hasSize(2)
+                .usingRecursiveComparison()
+                .isEqualTo(expected);
         assertThat(budget.getUsedPoolBytes()).isZero();
     }
 

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
+import io.twinsite.model.Metadata;
 import io.twinsite.model.Site;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SmallWrite;
+import io.twinsite.partition.api.WriteCallback;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.RaftSettings;
 import io.twinsite.shard.admission.RequestBatch;
@@ -26,7 +28,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * to the responses. {@code benchmarks/profile.sh} measures whole processes.
  */
 class WriteAllocationTest {
-    private static final long MAX_BYTES_PER_WRITE = 5000;
+    private static final long MAX_BYTES_PER_WRITE = 1000;
 
     private static final int KEY_COUNT = 2048;
     private static final int BATCH_SIZE = 32;
@@ -53,7 +55,34 @@ class WriteAllocationTest {
     /** About what a document of 1 KB is compressed to. */
     private final byte[] body = new byte[256];
 
+    private final List<Call> calls =
+            IntStream.range(0, KEY_COUNT).mapToObj(Call::new).toList();
     private int unansweredCount;
+
+    /** Is reused, as the KV port's callbacks are. */
+    private final class Call implements WriteCallback {
+        private final int keyIndex;
+
+        Call(int keyIndex) {
+            this.keyIndex = keyIndex;
+        }
+
+        @Override
+        public void prepareWrite(Metadata written, boolean imported) {
+            casValues[keyIndex] = written.cas();
+        }
+
+        @Override
+        public void completeWrite() {
+            unansweredCount--;
+        }
+
+        @Override
+        public void accept(Response response) {
+            casValues[keyIndex] = ((Response.Written) response).cas();
+            unansweredCount--;
+        }
+    }
 
     // The compiler removes more allocations with each round, so the first round within the bound decides.
     @Test
@@ -91,9 +120,9 @@ class WriteAllocationTest {
                 .orElseThrow()
                 .process();
         for (int index = 0; index < KEY_COUNT; index++) {
-            int keyIndex = index;
+
             batch.getValues().writeRaw(value, 0, value.length);
-            setter.accept(batch.addSmallWrite(KEYS.get(index), response -> recordResponse(keyIndex, response)), index);
+            setter.accept(batch.addSmallWrite(KEYS.get(index), calls.get(index)), index);
             unansweredCount++;
             if (batch.getRequestCount() == BATCH_SIZE) {
                 process.deliverInput(0, shard -> shard.submitBatch(batch));
@@ -102,10 +131,5 @@ class WriteAllocationTest {
             }
         }
         scenario.waitUntil(() -> unansweredCount == 0);
-    }
-
-    private void recordResponse(int keyIndex, Response response) {
-        casValues[keyIndex] = ((Response.Written) response).cas();
-        unansweredCount--;
     }
 }

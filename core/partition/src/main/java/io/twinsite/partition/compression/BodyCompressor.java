@@ -5,6 +5,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
 import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
@@ -76,16 +77,29 @@ public final class BodyCompressor implements AutoCloseable {
     }
 
     byte[] decompressBody(byte[] compressedBody, BodyDictionary dictionary) {
-        var reader = new ByteReader(compressedBody);
+        var content = new ContentView().wrapBody(0, ENCODING, compressedBody, 0, compressedBody.length);
+        decompressBody(content, dictionary, /* mayReuseBuffer= */ false);
+        return content.getBodyBuffer();
+    }
+
+    /** Makes {@code content} view its raw body, which is valid until the next call if {@code mayReuseBuffer}. */
+    void decompressBody(ContentView content, BodyDictionary dictionary, boolean mayReuseBuffer) {
+        var reader = new ByteReader(content.getBodyBuffer(), content.getBodyOffset(), content.getBodyBytes());
         reader.skipBytes(Long.BYTES);
         int bodyBytes = reader.readVarInt();
         if (bodyBytes > Limits.MAX_BODY_BYTES) {
             throw new MalformedDataException("compressed body is too large: body_bytes=%d, limit=%d"
                     .formatted(bodyBytes, Limits.MAX_BODY_BYTES));
         }
+        byte[] body = mayReuseBuffer && bodyBytes <= MAX_BODY_BYTES ? output.getBuffer() : new byte[bodyBytes];
         decompressContext.loadDict(dictionary.getDecompressionTables());
-        return decompressContext.decompress(
-                compressedBody, reader.getPosition(), reader.getRemainingBytes(), bodyBytes);
+        int actualBytes = decompressContext.decompressByteArray(
+                body, 0, bodyBytes, reader.getBuffer(), reader.getPosition(), reader.getRemainingBytes());
+        if (actualBytes != bodyBytes) {
+            throw new MalformedDataException("compressed body has the wrong length: body_bytes=%d, expected=%d"
+                    .formatted(actualBytes, bodyBytes));
+        }
+        content.replaceBody(Content.RAW, body, 0, bodyBytes);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.twinsite.partition.compression;
 
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.RecordTable;
@@ -18,15 +19,28 @@ public final class BodyDecoder {
     }
 
     public Content decodeContent(Content content) {
-        if (content.encoding() == Content.RAW) {
+        if (!isCompressed(content.encoding())) {
             return content;
         }
-        if (content.encoding() != BodyCompressor.ENCODING) {
-            throw new MalformedDataException("unknown body encoding: encoding=" + content.encoding());
-        }
+
         var dictionary = loadDictionary(BodyCompressor.readDictionaryId(content.body()));
         byte[] body = compressor.decompressBody(content.body(), dictionary);
         return content.withRawBody(body);
+    }
+
+    /** Makes {@code content} view its raw body, which is valid until the shard compresses or decodes another. */
+    public void decodeView(ContentView content) {
+        if (isCompressed(content.getEncoding())) {
+            var dictionary = loadDictionary(BodyCompressor.readDictionaryId(content));
+            compressor.decompressBody(content, dictionary, /* mayReuseBuffer= */ true);
+        }
+    }
+
+    private static boolean isCompressed(int encoding) {
+        if (encoding != Content.RAW && encoding != BodyCompressor.ENCODING) {
+            throw new MalformedDataException("unknown body encoding: encoding=" + encoding);
+        }
+        return encoding != Content.RAW;
     }
 
     /** Compares what clients would read. The two sites may store one version in different encodings. */

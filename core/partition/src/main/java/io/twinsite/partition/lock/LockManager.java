@@ -72,6 +72,11 @@ public final class LockManager {
         return isBlocked(key) && (lockRecord == null || (!lockRecord.isLocked() && lockRecord.getQueueLength() == 0));
     }
 
+    /** Returns whether the document is locked or has a queue, in the committed state. */
+    public boolean hasCommittedRecord(Key key) {
+        return findCommittedRecord(key) != null;
+    }
+
     public boolean isLockQueued(Key key) {
         var lock = locks.get(key);
         return lock != null && lock.isLockQueued();

@@ -3,10 +3,13 @@ package io.twinsite.shard.admission;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
 import io.twinsite.model.LatencyHistogram;
+import io.twinsite.model.Metadata;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.QueueListener;
+import io.twinsite.partition.api.ReadCallback;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Response.Failure;
@@ -114,7 +117,7 @@ public final class AdmissionController {
     }
 
     // This holds no request, because a write's callback may wait for a lock while its body is on disk.
-    private final class CountingCallback implements RequestCallback, QueueListener {
+    private final class CountingCallback implements RequestCallback, QueueListener, ReadCallback {
         private final Consumer<Response> callback;
         boolean isRedirected;
 
@@ -133,6 +136,13 @@ public final class AdmissionController {
                 isRedirected = true;
             }
             callback.accept(response);
+        }
+
+        @Override
+        public boolean tryCompleteRead(Metadata metadata, ContentView content) {
+            boolean isAnswered = callback instanceof ReadCallback viewer && viewer.tryCompleteRead(metadata, content);
+            unansweredCount -= isAnswered ? 1 : 0;
+            return isAnswered;
         }
 
         @Override

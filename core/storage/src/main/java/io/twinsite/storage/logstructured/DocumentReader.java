@@ -1,6 +1,7 @@
 package io.twinsite.storage.logstructured;
 
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -103,6 +104,15 @@ final class DocumentReader {
     Content readContent(Key key, IndexEntry entry, boolean includesBody) {
         try {
             return readContentAt(key, entry.contentLocation(), includesBody);
+        } catch (CorruptionException exception) {
+            throw reportDamage(entry, key, exception);
+        }
+    }
+
+    /** See {@link RecordCodec#viewContent}. */
+    ContentView viewContent(Key key, IndexEntry entry) {
+        try {
+            return codec.viewContent(segments.getSegment(entry.contentLocation()), entry.contentLocation(), key);
         } catch (CorruptionException exception) {
             throw reportDamage(entry, key, exception);
         }

@@ -2,6 +2,7 @@ package io.twinsite.storage.logstructured;
 
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -154,6 +155,19 @@ final class SegmentBackend implements DocumentBackend {
                     key,
                     isCached ? versionState.toMetadata() : reader.readMetadataOfVersion(key, entry),
                     reader.readContent(key, entry, /* includesBody= */ true));
+        }
+
+        @Override
+        public @Nullable ContentView viewContent(Key key, MetadataView metadata) {
+            IndexEntry entry = findContentEntry(key);
+            if (entry == null
+                    || entry.lacksContent()
+                    || Location.getRoundedBytes(entry.contentLocation()) > RecordCodec.MAX_VIEWED_RECORD_BYTES
+                    || !getIndex().tryReadVersionState(entry.position(), entry.fingerprint(), metadata)) {
+                return null;
+            }
+            loader.requireEntry(entry, /* includesContent= */ true);
+            return reader.viewContent(key, entry);
         }
 
         @Override

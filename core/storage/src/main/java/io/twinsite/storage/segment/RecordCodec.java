@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * headers do that.
  */
 public final class RecordCodec {
+    /** The largest record for {@link #viewContent}. */
+    public static final int MAX_VIEWED_RECORD_BYTES = 16 << 10;
+
     private static final int MAX_REUSED_BUFFER_BYTES = 128 << 10;
     private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
@@ -38,6 +41,7 @@ public final class RecordCodec {
     private final ByteWriter writer = new ByteWriter();
     private final byte[] reusedBuffer = new byte[MAX_REUSED_BUFFER_BYTES];
     private final ByteBuffer reusedView = ByteBuffer.wrap(reusedBuffer);
+    private final byte[] viewedBody = new byte[MAX_VIEWED_RECORD_BYTES];
     private final RecordView headView = new RecordView();
     private final CRC32C crc = new CRC32C();
     private final SectorReader sectorReader = new SectorReader();
@@ -77,15 +81,25 @@ public final class RecordCodec {
 
     /** Reads the content at {@code location}, and verifies that the record belongs to {@code key}. */
     public Content readContent(Segment segment, long location, Key key) {
-        int offset = Location.getOffset(location);
-
         RecordView head = readHeadOfKey(segment, location, key);
-        byte[] body = new byte[bodyBytes];
-        copyBytes(segment, offset + headBytes, body, bodyBytes);
-        if (Checksums.computeCrc32c(body, 0, bodyBytes) != head.getBodyChecksum()) {
+        return head.getContent().decodeWithBody(copyBody(segment, location, new byte[bodyBytes]));
+    }
+
+    /** Like {@link #readContent}, but the result is valid only until the next call. */
+    public ContentView viewContent(Segment segment, long location, Key key) {
+        ContentView content = readHeadOfKey(segment, location, key).getContent();
+        content.replaceBody(content.getEncoding(), copyBody(segment, location, viewedBody), 0, bodyBytes);
+        return content;
+    }
+
+    /** Copies and verifies the body of the head that was read last, and returns {@code target}. */
+    private byte[] copyBody(Segment segment, long location, byte[] target) {
+        int offset = Location.getOffset(location);
+        copyBytes(segment, offset + headBytes, target, bodyBytes);
+        if (Checksums.computeCrc32c(target, 0, bodyBytes) != headView.getBodyChecksum()) {
             throw segment.reportDamage(offset);
         }
-        return head.getContent().decodeWithBody(body);
+        return target;
     }
 
     /** Like {@link #readContent}, but reads only the head. */
