@@ -13,6 +13,7 @@ public final class RemoteClocks {
 
     private final Map<Integer, Sample> samplesByNode = new HashMap<>();
     private @Nullable Sample latestSample;
+    private long unreachedCount;
 
     /** A value of the monotonic clock with {@code bootId}. */
     public record Reading(long bootId, long nanos) {
@@ -55,6 +56,12 @@ public final class RemoteClocks {
                 return true;
             }
         }
+        unreachedCount++;
         return false;
+    }
+
+    /** Returns how often {@link #hasReached} has returned false. Only such a caller needs the readings of all nodes. */
+    public long getUnreachedCount() {
+        return unreachedCount;
     }
 }

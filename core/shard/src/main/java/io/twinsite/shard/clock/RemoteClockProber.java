@@ -12,13 +12,14 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Samples the monotonic clocks of the other site's nodes.
+ * Samples the monotonic clocks of the other site's nodes: a few in rotation, and all while a lock waits for one.
  *
  * <p>A {@link FrameKind#MONOTONIC_TIME} request is its sender's reading. The response repeats that reading, which bounds
  * its age whatever the delays were, and adds the responder's.
  */
 public final class RemoteClockProber {
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int ROTATING_PROBE_COUNT = 3;
 
     private final NodeId self;
     private final NodeClock clock;
@@ -26,12 +27,16 @@ public final class RemoteClockProber {
     private final RemoteClocks remoteClocks;
     private List<NodeId> remoteNodes = List.of();
     private long nextProbeNanos;
+    private long unreachedCount;
+    private int nextNodeIndex;
+    private boolean hasProbedAllNodes;
 
     public RemoteClockProber(NodeId self, NodeClock clock, PeerShards peerShards, RemoteClocks remoteClocks) {
         this.self = self;
         this.clock = clock;
         this.peerShards = peerShards;
         this.remoteClocks = remoteClocks;
+        this.nextNodeIndex = self.number() * ROTATING_PROBE_COUNT;
         this.nextProbeNanos = clock.getMonotonicNanos();
     }
 
@@ -42,9 +47,16 @@ public final class RemoteClockProber {
 
     public void tick() {
         long nowNanos = clock.getMonotonicNanos();
-        if (nowNanos - nextProbeNanos >= 0) {
-            nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
-            remoteNodes.forEach(this::sendRequest);
+        boolean needsAllNodes = remoteClocks.getUnreachedCount() != unreachedCount;
+        if (nowNanos - nextProbeNanos < 0 && (hasProbedAllNodes || !needsAllNodes)) {
+            return;
+        }
+        nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+        unreachedCount = remoteClocks.getUnreachedCount();
+        hasProbedAllNodes = needsAllNodes || remoteNodes.size() <= ROTATING_PROBE_COUNT;
+        for (int count = hasProbedAllNodes ? remoteNodes.size() : ROTATING_PROBE_COUNT; count > 0; count--) {
+            nextNodeIndex = (nextNodeIndex + 1) % remoteNodes.size();
+            sendRequest(remoteNodes.get(nextNodeIndex));
         }
     }
 
