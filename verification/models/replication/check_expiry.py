@@ -12,7 +12,14 @@ import sys
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from check_model import CLOCK_READINGS, NO_VERSION, Version, require, run_checks, set_vector_entry
+from check_model import (
+    CLOCK_READINGS,
+    NO_VERSION,
+    Version,
+    require,
+    run_checks,
+    set_vector_entry,
+)
 
 # The true time reaches DUE during a run. Only a wrong clock reaches DISTANT.
 NEVER, DUE, DISTANT = 0, 1, 2
