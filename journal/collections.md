@@ -51,3 +51,23 @@ partition polls.
 The port answered `NOT_FOUND`, which both SDKs take for a node that has not opened the bucket yet. Couchbase answers `NO_ACCESS`. With that,
 the Node.js SDK reports `BucketNotFoundError` in 7 ms, except for calls that it queued while it was opening the bucket. The Java SDK's source retries
 every failure to load a bucket's configuration without limit, so its data calls time out against any server that refuses the bucket.
+
+## Cost and checks
+
+In the uniform profile at saturation with 200,000 keys per site and no collection, methods that exist only for collections had 186 of 35,535 CPU
+samples, or 0.5% (one run on a shared machine). That omits single instructions in other methods, such as the XOR of a hash. No build without the
+feature was timed beside it, and no workload with collections was timed.
+
+Half of the simulator's keys are in collections, and a quarter equal a hotter key's bytes. Three seeded bugs, which drop the collection from the
+link, the lock rows and the index, each fail seed 0. The manifest is server code, which the simulator does not run: `ManifestStoreTest` and `CollectionsIT` cover it.
+These cases were run once on real processes, and have no test:
+
+| Case | Result |
+|---|---|
+| One site on release 0.3.0 | Creation is refused. Loads, conflict queries by prefix, backups and restores work |
+| A site restored from old disks creates a collection during a link cut | Both sites end with all collections and documents, and one `recovery` record of the manifest |
+| A wiped site; a backup restored into a new cluster | All collections return, an empty one included |
+| 24 Node.js writers on one key set in three collections, through a killed node and a link cut | 87,874 writes and no wrong read; 2 writes were cancelled and 6 reads timed out |
+
+The mixed run found that 0.3.0 cannot decode a status report that names a new counter, so it saw the upgraded site as unreachable. Enum constants in
+node-to-node JSON are link formats too.
