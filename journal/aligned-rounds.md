@@ -45,6 +45,23 @@ The write path of 09f19554 on an otherwise idle 32-core machine (AMD EPYC), unif
 
 A star marks a period of slow syncs. The probe's window always came first, after 6 s of warm-up. Its paced slot alone should cost 2%.
 
+## 2 x 12 nodes
+
+24 processes on 24 CPUs of the idle machine, 256 partitions, only the C1 compiler, and 12,000 writes/s, which was fixed beforehand. Three alternating runs,
+in each of which the host withheld 44 to 148 CPU-seconds. The sync waited a fixed 0.5 ms.
+
+| Per write | 0.3.0 | ea019631 | Ratio of the means |
+|---|--:|--:|--:|
+| Packets | 9.5 / 10.4 / 8.5 | 4.6 / 4.4 / 4.3 | 0.47 |
+| Syncs | 0.77 / 0.88 / 0.54 | 0.70 / 0.66 / 0.60 | 0.89 |
+| CPU µs | 1,650 / 1,630 / 1,590 | 1,350 / 1,340 / 1,330 | 0.83 |
+| Write p50, ms | 7.2 / 6.9 / 10.6 | 6.8 / 7.1 / 7.9 | |
+| Write p99, ms | 29 / 24 / 50 | 20 / 28 / 28 | |
+
+The goal was half of the packets and half of the syncs. **The syncs miss it.** 24 logs share one disk here, which holds 0.3.0 to 270–440 syncs/s per node. One sync per period
+is 238, or 0.48 per write, so half would need a period of about 5.5 ms, which the service level does not allow. The measured 330 mean that many periods had two. We suppose that rounds arrived after
+the 0.5 ms, since 48 shards wake together on 24 CPUs. The wait now adapts to the arrivals.
+
 ## What else we learned
 
 - **A period of exactly 4 ms blinded the profiler,** which samples on the kernel's 4 ms tick. Compression vanished from the profile, and the compilers had 29%. The period is 2^22 ns.

@@ -142,6 +142,7 @@ final class Peer {
     void answerUrgentFrames() {
         if (isAcknowledgementUrgent) {
             isAcknowledgementUrgent = false;
+            shard.rounds.recordPeerRound();
             shard.durability.runWhenDurable(messageExpediter);
         }
     }

@@ -88,6 +88,13 @@ public final class RoundSchedule {
         spareBytes += byteCount;
     }
 
+    /** Notes that another node's round is about to be submitted for a sync. */
+    public void recordPeerRound() {
+        if (isPaced) {
+            periods.recordArrival(monotonicClock.getAsLong());
+        }
+    }
+
     /** Aligns the periods with those of the site's other shards. A shard is not paced before the first call. */
     public void recordWallClock(long wallNanos) {
         periods.setWallOffset(wallNanos - monotonicClock.getAsLong());

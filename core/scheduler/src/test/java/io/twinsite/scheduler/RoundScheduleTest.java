@@ -2,10 +2,12 @@ package io.twinsite.scheduler;
 
 import static io.twinsite.scheduler.RoundSchedule.PERIOD_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RoundScheduleTest {
@@ -59,10 +61,24 @@ class RoundScheduleTest {
         runUntilPaced();
 
         nowNanos += PERIOD_NANOS - getPhaseNanos();
-        assertThat(rounds.getSyncDelayNanos()).isEqualTo(500_000);
-        nowNanos += 500_000;
+        assertThat(rounds.getSyncDelayNanos()).isEqualTo(400_000);
+        nowNanos += 400_000;
 
         assertThat(rounds.getSyncDelayNanos()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 400", "1000, 1000", "3000, 400"})
+    void delaysSyncUntilRoundsOfPeersHaveArrived(int arrivalMicros, int expectedDelayMicros) {
+        runUntilPaced();
+
+        nowNanos += PERIOD_NANOS - getPhaseNanos() + arrivalMicros * 1_000L;
+        for (int count = 0; count < 100; count++) {
+            rounds.recordPeerRound();
+        }
+
+        nowNanos += PERIOD_NANOS - getPhaseNanos();
+        assertThat(rounds.getSyncDelayNanos()).isCloseTo(expectedDelayMicros * 1_000L, within(20_000L));
     }
 
     @ParameterizedTest
