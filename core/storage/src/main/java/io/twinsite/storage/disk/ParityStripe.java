@@ -31,6 +31,13 @@ public final class ParityStripe {
     /** Returns a stripe that covers nothing if {@code encoding}, which may have trailing bytes, is invalid. */
     public static ParityStripe decodeStripe(byte[] encoding) {
         var stripe = new ParityStripe();
+        stripe.readFrom(encoding);
+        return stripe;
+    }
+
+    /** Like {@link #decodeStripe}, into this stripe. */
+    public void readFrom(byte[] encoding) {
+        clear();
         var buffer = ByteBuffer.wrap(encoding);
         int checksum = buffer.getInt();
         int version = buffer.getInt();
@@ -39,12 +46,18 @@ public final class ParityStripe {
                 && byteCount > 0
                 && getEncodedBytes(byteCount) <= encoding.length
                 && checksum == computeChecksum(encoding, Integer.BYTES, getEncodedBytes(byteCount) - Integer.BYTES)) {
-            stripe.coveredBytes = byteCount;
-            stripe.sectorChecksums = new int[Math.ceilDiv(byteCount, SECTOR_BYTES)];
-            Arrays.setAll(stripe.sectorChecksums, _ -> buffer.getInt());
-            buffer.get(stripe.parity, 0, Math.min(byteCount, ROW_BYTES));
+            setCoveredBytes(byteCount);
+            for (int sector = 0; sector < getSectorCount(); sector++) {
+                sectorChecksums[sector] = buffer.getInt();
+            }
+            buffer.get(parity, 0, Math.min(byteCount, ROW_BYTES));
         }
-        return stripe;
+    }
+
+    public void clear() {
+        Arrays.fill(parity, (byte) 0);
+        Arrays.fill(sectorChecksums, 0);
+        coveredBytes = 0;
     }
 
     public static int getEncodedBytes(int coveredBytes) {
@@ -57,8 +70,9 @@ public final class ParityStripe {
     public static byte[] encodeParity(MemorySegment content) {
         var parity = ByteBuffer.allocate(Math.toIntExact(getParityBytes(content.byteSize())));
         byte[] row = new byte[ROW_BYTES];
+        var stripe = new ParityStripe();
         for (long stripeOffset = 0; stripeOffset < content.byteSize(); stripeOffset += STRIPE_BYTES) {
-            var stripe = new ParityStripe();
+            stripe.clear();
             long endOffset = Math.min(content.byteSize(), stripeOffset + STRIPE_BYTES);
             for (long offset = stripeOffset; offset < endOffset; offset += ROW_BYTES) {
                 int byteCount = (int) Math.min(ROW_BYTES, endOffset - offset);
@@ -66,7 +80,7 @@ public final class ParityStripe {
                 Arrays.fill(row, byteCount, ROW_BYTES, (byte) 0);
                 stripe.appendBytes(row, byteCount);
             }
-            parity.put(stripe.encodeStripe());
+            stripe.writeTo(parity);
         }
         return parity.array();
     }
@@ -83,13 +97,17 @@ public final class ParityStripe {
                 + (tailBytes == 0 ? 0 : getEncodedBytes(tailBytes));
     }
 
-    public byte[] encodeStripe() {
-        var buffer = ByteBuffer.allocate(getEncodedBytes(coveredBytes));
+    /** Appends the encoding to {@code buffer}, which must have an array. */
+    public void writeTo(ByteBuffer buffer) {
+        int startOffset = buffer.position();
         buffer.putInt(0).putInt(FORMAT_VERSION).putInt(coveredBytes);
         Arrays.stream(sectorChecksums, 0, getSectorCount()).forEach(buffer::putInt);
-        buffer.put(parity, 0, buffer.remaining());
-        return buffer.putInt(0, computeChecksum(buffer.array(), Integer.BYTES, buffer.limit() - Integer.BYTES))
-                .array();
+        buffer.put(parity, 0, Math.min(coveredBytes, ROW_BYTES));
+        int checkedOffset = startOffset + Integer.BYTES;
+        buffer.putInt(
+                startOffset,
+                computeChecksum(
+                        buffer.array(), buffer.arrayOffset() + checkedOffset, buffer.position() - checkedOffset));
     }
 
     public int getCoveredBytes() {
@@ -99,10 +117,7 @@ public final class ParityStripe {
     /** Covers the next {@code byteCount} bytes, which {@code row} holds at their offsets in their row, between zeros. */
     public void appendBytes(byte[] row, int byteCount) {
         int firstSector = coveredBytes / SECTOR_BYTES;
-        coveredBytes += byteCount;
-        if (sectorChecksums.length < getSectorCount()) {
-            sectorChecksums = Arrays.copyOf(sectorChecksums, Math.max(getSectorCount(), 2 * sectorChecksums.length));
-        }
+        setCoveredBytes(coveredBytes + byteCount);
         for (int sector = firstSector; sector < getSectorCount(); sector++) {
             sectorChecksums[sector] ^= computeSectorChecksum(row, sector * SECTOR_BYTES % ROW_BYTES);
         }
@@ -135,6 +150,13 @@ public final class ParityStripe {
             System.arraycopy(restored, 0, data, sectorOffset, SECTOR_BYTES);
         }
         return isRestored;
+    }
+
+    private void setCoveredBytes(int byteCount) {
+        coveredBytes = byteCount;
+        if (sectorChecksums.length < getSectorCount()) {
+            sectorChecksums = Arrays.copyOf(sectorChecksums, Math.max(getSectorCount(), 2 * sectorChecksums.length));
+        }
     }
 
     private int getSectorCount() {

@@ -103,8 +103,11 @@ record ProtectedFile(Path file) {
             try (var parity = FileChannel.open(getParityFile());
                     var data = FileChannel.open(file, READ, WRITE)) {
                 long lastIndex = Math.min(getLastStripeIndex(), (toOffset - 1) / getStripeBytes());
+                var stripe = new ParityStripe();
+                byte[] encoding = allocateEncoding();
                 for (long index = fromOffset / getStripeBytes(); index <= lastIndex; index++) {
-                    repairStripe(data, index * getStripeBytes(), readStripe(parity, index));
+                    readStripe(parity, index, encoding, stripe);
+                    repairStripe(data, index * getStripeBytes(), stripe);
                 }
             }
         });
@@ -120,11 +123,15 @@ record ProtectedFile(Path file) {
                 var parity = FileChannel.open(getParityFile(), CREATE, READ, WRITE)) {
             long sizeBytes = data.size();
             boolean isChanged = false;
+            // A log has a stripe for every 64 KiB, so all of them share these buffers.
+            var stripe = new ParityStripe();
+            byte[] encoding = allocateEncoding();
+            byte[] row = new byte[ROW_BYTES];
             for (long index = firstIndex; index * getStripeBytes() < sizeBytes; index++) {
                 int byteCount = (int) Math.min(getStripeBytes(), sizeBytes - index * getStripeBytes());
-                ParityStripe stripe = readStripe(parity, index);
+                readStripe(parity, index, encoding, stripe);
                 if (isFileIntact && stripe.getCoveredBytes() > byteCount) {
-                    stripe = new ParityStripe();
+                    stripe.clear();
                 }
                 if (stripe.getCoveredBytes() < byteCount) {
                     if (!isChanged) {
@@ -132,8 +139,10 @@ record ProtectedFile(Path file) {
                         runSync(file, () -> data.force(false));
                         isChanged = true;
                     }
-                    extendStripe(data, index * getStripeBytes(), stripe, byteCount);
-                    writeBytes(getParityFile(), parity, getParityOffset(index), ByteBuffer.wrap(stripe.encodeStripe()));
+                    extendStripe(data, index * getStripeBytes(), stripe, byteCount, row);
+                    var output = ByteBuffer.wrap(encoding);
+                    stripe.writeTo(output);
+                    writeBytes(getParityFile(), parity, getParityOffset(index), output.flip());
                 }
             }
             if (isFileIntact) {
@@ -150,13 +159,12 @@ record ProtectedFile(Path file) {
         }
     }
 
-    private static void extendStripe(FileChannel data, long stripeOffset, ParityStripe stripe, int totalBytes)
-            throws IOException {
-        byte[] row = new byte[ROW_BYTES];
+    private static void extendStripe(
+            FileChannel data, long stripeOffset, ParityStripe stripe, int totalBytes, byte[] row) throws IOException {
         while (stripe.getCoveredBytes() < totalBytes) {
             int rowOffset = stripe.getCoveredBytes() % ROW_BYTES;
             int byteCount = Math.min(ROW_BYTES - rowOffset, totalBytes - stripe.getCoveredBytes());
-            Arrays.fill(row, rowOffset + byteCount, ROW_BYTES, (byte) 0);
+            Arrays.fill(row, (byte) 0);
             readBytes(
                     data,
                     stripeOffset + stripe.getCoveredBytes(),
@@ -200,10 +208,14 @@ record ProtectedFile(Path file) {
                 lostBlocks.cardinality());
     }
 
-    private ParityStripe readStripe(FileChannel parity, long index) throws IOException {
-        byte[] encoding = new byte[ParityStripe.getEncodedBytes(getStripeBytes())];
+    private byte[] allocateEncoding() {
+        return new byte[ParityStripe.getEncodedBytes(getStripeBytes())];
+    }
+
+    private void readStripe(FileChannel parity, long index, byte[] encoding, ParityStripe target) throws IOException {
+        Arrays.fill(encoding, (byte) 0);
         readBytes(parity, getParityOffset(index), ByteBuffer.wrap(encoding));
-        return ParityStripe.decodeStripe(encoding);
+        target.readFrom(encoding);
     }
 
     // The parity of one row is a copy. Damage to a manifest or a log cannot be attributed to a partition.
