@@ -14,6 +14,9 @@ import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.disk.DataDirectory;
+import io.twinsite.storage.disk.DiskClass;
+import io.twinsite.storage.disk.DiskScheduler;
+import io.twinsite.storage.disk.DiskWork;
 import io.twinsite.storage.disk.FileVolume;
 import io.twinsite.storage.logstructured.LogStructuredEngine;
 import io.twinsite.storage.segment.Location;
@@ -40,7 +43,7 @@ public final class NodeStorage {
     private final DiskMonitor diskMonitor;
     private final WalService wal;
     private final WalScrubber walScrubber;
-    private final StorageEngine engine;
+    private final LogStructuredEngine engine;
     private final SalvageDirectory salvage;
 
     /** If the engine is corrupt, {@code documentFileNames} receives the log's files that hold only its documents. */
@@ -68,15 +71,13 @@ public final class NodeStorage {
             wal.close();
             throw e;
         }
+        wal.setDiskScheduler(engine.getDiskScheduler());
         salvage = new SalvageDirectory(config.dataDirectory().resolve("salvage"));
         walScrubber = wal.getLog().createScrubber();
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofVirtual().name("scrub-log").factory())
                 .scheduleWithFixedDelay(
-                        new PeriodicTask(walScrubber::verifyNextRange),
-                        0,
-                        WAL_SCRUB_STEP_MILLIS,
-                        TimeUnit.MILLISECONDS);
+                        new PeriodicTask(this::scrubWal), 0, WAL_SCRUB_STEP_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Opens the node's data. An engine whose damage may cover every partition is set aside, and rebuilt by Raft. */
@@ -157,5 +158,20 @@ public final class NodeStorage {
 
     public StorageEngine getEngine() {
         return engine;
+    }
+
+    public DiskScheduler getDiskScheduler() {
+        return engine.getDiskScheduler();
+    }
+
+    private void scrubWal() {
+        long startNanos = System.nanoTime();
+        long checkedBytes = walScrubber.getProgress().checkedBytes();
+        walScrubber.verifyNextRange();
+        getDiskScheduler()
+                .finishStep(
+                        DiskWork.of(DiskClass.SCRUB, 0),
+                        startNanos,
+                        walScrubber.getProgress().checkedBytes() - checkedBytes);
     }
 }

@@ -85,6 +85,16 @@ final class MetricWriter {
         snapshots.metricSnapshot(gauge.build());
     }
 
+    /** Like {@link #addGauges}, for totals. */
+    void addCounters(String name, String help, String labelName, Map<String, Number> valuesByLabel) {
+        var counter = CounterSnapshot.builder().name(PREFIX + name).help(help);
+        valuesByLabel.forEach((label, value) -> counter.dataPoint(CounterDataPointSnapshot.builder()
+                .labels(labels.add(labelName, label))
+                .value(value.doubleValue())
+                .build()));
+        snapshots.metricSnapshot(counter.build());
+    }
+
     void addCounter(String name, String help, long value) {
         addCounterValue(name, help, (double) value);
     }

@@ -7,7 +7,7 @@ import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.changes.ChangeFiles;
 import io.twinsite.storage.changes.ChangeRetention;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.engine.BufferedShard;
 import io.twinsite.storage.engine.KeyValueDocuments;
 import io.twinsite.storage.segment.SegmentDisk;
@@ -40,8 +40,10 @@ public final class MemoryEngine implements StorageEngine {
         this.options = options;
         this.store = store;
         this.changeDisk = changeDisk;
-        var snapshotFiles = new SnapshotFiles(new MemoryDisk(), new DiskLimiter(EngineClock.SYSTEM), Runnable::run);
-        var changeFiles = new ChangeFiles(changeDiskView, ChangeRetention.createDefault(options.shardCount()));
+        var diskScheduler = new DiskScheduler(EngineClock.SYSTEM);
+        var snapshotFiles = new SnapshotFiles(new MemoryDisk(), diskScheduler, Runnable::run);
+        var changeFiles =
+                new ChangeFiles(changeDiskView, diskScheduler, ChangeRetention.createDefault(options.shardCount()));
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
             shards.add(new BufferedShard(
                     shardIndex,

@@ -3,6 +3,7 @@ package io.twinsite.storage.memory;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.disk.DiskFull;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.logstructured.EngineEnvironment;
 import io.twinsite.storage.segment.SegmentDisk;
@@ -39,6 +40,7 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
     private static final int MAX_PREEMPTION_DEPTH = 3;
 
     private final EventLoop loop;
+    private @Nullable DiskScheduler diskScheduler;
     private final EngineDisks disks;
     private final MemoryDisk logDisk;
     private final LongSummaryStatistics backgroundReads = new LongSummaryStatistics();
@@ -194,6 +196,14 @@ public final class MemoryEnvironment implements EngineEnvironment, EngineClock {
         } else {
             preemptTaskIfShallow();
         }
+    }
+
+    @Override
+    public DiskScheduler getDiskScheduler() {
+        if (diskScheduler == null) {
+            diskScheduler = new DiskScheduler(this);
+        }
+        return diskScheduler;
     }
 
     @Override

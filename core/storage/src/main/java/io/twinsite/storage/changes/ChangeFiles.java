@@ -1,8 +1,13 @@
 package io.twinsite.storage.changes;
 
 import io.twinsite.storage.FreeSpace;
+import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskClass;
+import io.twinsite.storage.disk.DiskScheduler;
+import io.twinsite.storage.disk.DiskWork;
 import io.twinsite.storage.disk.MediaErrors;
 import io.twinsite.storage.migration.RingReader;
+import io.twinsite.storage.segment.FileDeleter;
 import io.twinsite.storage.segment.SegmentDisk;
 import java.io.EOFException;
 import java.io.IOException;
@@ -36,6 +41,7 @@ public final class ChangeFiles {
     private static final long READ_RETRY_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
     private final SegmentDisk disk;
+    private final DiskScheduler scheduler;
     private final ChangeRetention retention;
     private final List<BlockFile> files = new ArrayList<>();
 
@@ -52,8 +58,9 @@ public final class ChangeFiles {
     private long nowNanos;
 
     /** Reads the directories of the existing files. */
-    public ChangeFiles(SegmentDisk disk, ChangeRetention retention) {
+    public ChangeFiles(SegmentDisk disk, DiskScheduler scheduler, ChangeRetention retention) {
         this.disk = disk;
+        this.scheduler = scheduler;
         this.retention = retention;
         try {
             disk.listFiles().forEach(this::recoverFile);
@@ -86,6 +93,7 @@ public final class ChangeFiles {
     /** Appends {@code batch} to the shard's {@code previousFile} or a new one. Returns that file, or null on a failure. */
     @Nullable
     BlockFile writeBatch(Batch batch, @Nullable BlockFile previousFile) {
+        long startNanos = scheduler.getClock().getNanos();
         BlockFile file = beginWrite(previousFile);
         try (var output = disk.openSegmentFile(file.name)) {
             if (file.sizeBytes == 0) {
@@ -99,6 +107,7 @@ public final class ChangeFiles {
             return null;
         }
         endWrite(file, batch.computeSizeBytes(), batch.getBlockCount());
+        scheduler.finishStep(DiskWork.ofUrgent(DiskClass.FLUSH), startNanos, batch.computeSizeBytes());
         return file;
     }
 
@@ -193,13 +202,15 @@ public final class ChangeFiles {
     void deleteFiles(List<BlockFile> expiredFiles) {
         for (BlockFile file : expiredFiles) {
             try {
-                disk.deleteFile(file.name);
-            } catch (NoSuchFileException _) {
-                // Its creation failed.
-            } catch (IOException exception) {
+                new FileDeleter(disk, scheduler).deleteFile(file.name, isSpaceScarce() || file.sizeBytes == 0 ? 1 : 0);
+            } catch (StorageException exception) {
                 LOGGER.warn("cannot delete expired changes: file={}", disk.describeFile(file.name), exception);
             }
         }
+    }
+
+    private synchronized boolean isSpaceScarce() {
+        return freeSpace.isScarce();
     }
 
     private void recoverFile(String name) {

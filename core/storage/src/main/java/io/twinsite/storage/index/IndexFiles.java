@@ -1,7 +1,8 @@
 package io.twinsite.storage.index;
 
 import io.twinsite.storage.StorageException;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
+import io.twinsite.storage.disk.DiskWork;
 import io.twinsite.storage.disk.MediaErrors;
 import io.twinsite.storage.disk.ParityStripe;
 import io.twinsite.storage.segment.FileDeleter;
@@ -55,10 +56,10 @@ public final class IndexFiles {
     record FileExtent(long fileNumber, long sizeBytes) {}
 
     /** Lists the existing files. They count as garbage until the indexes are recovered. */
-    public IndexFiles(SegmentDisk disk, DiskLimiter limiter) {
+    public IndexFiles(SegmentDisk disk, DiskScheduler scheduler) {
         this.disk = disk;
-        this.writer = new SyncingWriter(disk, limiter);
-        this.deleter = new FileDeleter(disk, limiter);
+        this.writer = new SyncingWriter(disk, scheduler);
+        this.deleter = new FileDeleter(disk, scheduler);
         try {
             for (String name : disk.listFiles()) {
                 var matcher = FILE_NAME.matcher(name);
@@ -89,10 +90,10 @@ public final class IndexFiles {
     }
 
     /** Deletes the files that no recovery can need. Only the thread that scrubs may call it. */
-    public void deleteObsoleteFiles(boolean isUrgent, boolean isSpaceScarce) {
+    public void deleteObsoleteFiles(double urgency, boolean isSpaceScarce) {
         for (long fileNumber : takeObsoleteNumbers(isSpaceScarce)) {
-            deleteFile(getDataName(fileNumber), !isUrgent);
-            deleteFile(getParityName(fileNumber), /* isPaced= */ false);
+            deleteFile(getDataName(fileNumber), urgency);
+            deleteFile(getParityName(fileNumber), /* urgency= */ 1);
         }
     }
 
@@ -122,9 +123,9 @@ public final class IndexFiles {
 
     /** Makes the file and its parity durable, and waits for space. */
     void writeFile(long fileNumber, MemorySegment content, BooleanSupplier isUrgent) {
-        writer.writeFile(getDataName(fileNumber), content, isUrgent);
-        writer.writeFile(
-                getParityName(fileNumber), MemorySegment.ofArray(ParityStripe.encodeParity(content)), isUrgent);
+        var work = DiskWork.ofFlush(isUrgent);
+        writer.writeFile(getDataName(fileNumber), content, work);
+        writer.writeFile(getParityName(fileNumber), MemorySegment.ofArray(ParityStripe.encodeParity(content)), work);
         synchronized (this) {
             getFile(fileNumber).isWritten = true;
         }
@@ -187,9 +188,9 @@ public final class IndexFiles {
         return numbers;
     }
 
-    private void deleteFile(String name, boolean isPaced) {
+    private void deleteFile(String name, double urgency) {
         try {
-            deleter.deleteFile(name, isPaced);
+            deleter.deleteFile(name, urgency);
         } catch (StorageException failure) {
             if (!(failure.getCause() instanceof IOException cause && MediaErrors.isFileDamage(cause))) {
                 throw failure;

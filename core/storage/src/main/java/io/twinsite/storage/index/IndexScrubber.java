@@ -25,10 +25,10 @@ public final class IndexScrubber implements AutoCloseable {
         this.nextStepNanos = nowNanos + flushInterval.toNanos();
     }
 
-    /** Checks at most one stripe. Call it on the thread that deletes the files. */
-    public void scrubIfDue(long nowNanos) {
+    /** Checks at most one stripe, and returns its size. Call it on the thread that deletes the files. */
+    public long scrubIfDue(long nowNanos) {
         if (nowNanos < nextStepNanos) {
-            return;
+            return 0;
         }
         if (checkedFileNumber == IndexFiles.MIGRATION_FILE_NUMBER && nextStripeOffset == 0) {
             lastFileNumberOfPass = files.getLastFileNumber();
@@ -40,7 +40,7 @@ public final class IndexScrubber implements AutoCloseable {
             nextStripeOffset = 0;
             nextStepNanos = nextPassNanos;
             reader.close();
-            return;
+            return 0;
         }
         // The file of the previous step may have been deleted.
         long offset = file.fileNumber() == checkedFileNumber + 1 ? nextStripeOffset : 0;
@@ -50,6 +50,7 @@ public final class IndexScrubber implements AutoCloseable {
         checkedFileNumber = isFileChecked ? file.fileNumber() : file.fileNumber() - 1;
         nextStripeOffset = isFileChecked ? 0 : endOffset;
         nextStepNanos = nowNanos + ScrubTracker.getReadNanos(endOffset - offset);
+        return endOffset - offset;
     }
 
     @Override

@@ -75,7 +75,10 @@ final class CompactionPlanner {
             excessBytes -= Math.clamp(
                     (double) space.usableBytes() - totalLiveBytes - AMPLE_FREE_SEGMENT_COUNT * segmentBytes,
                     0,
-                    totalLiveBytes * (AMPLE_SPACE_AMPLIFICATION - TARGET_SPACE_AMPLIFICATION));
+                    Math.max(
+                            0,
+                            totalLiveBytes * (AMPLE_SPACE_AMPLIFICATION - TARGET_SPACE_AMPLIFICATION)
+                                    - (double) (TOLERATED_GARBAGE_SEGMENT_COUNT * segmentBytes)));
         }
     }
 

@@ -2,6 +2,7 @@ package io.twinsite.storage.logstructured;
 
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.ScrubTracker;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.segment.SegmentDisk;
 import java.util.List;
@@ -22,6 +23,9 @@ public interface EngineEnvironment {
     SegmentDisk openIndexDisk();
 
     EngineClock getClock();
+
+    /** Returns the one scheduler of this engine's disk, which uses {@link #getClock}. */
+    DiskScheduler getDiskScheduler();
 
     /** Returns the tracker of the scrub of the segments. */
     default ScrubTracker createScrubTracker() {

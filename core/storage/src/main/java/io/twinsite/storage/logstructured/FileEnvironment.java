@@ -4,10 +4,14 @@ import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskClass;
+import io.twinsite.storage.disk.DiskScheduler;
+import io.twinsite.storage.disk.DiskWork;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.keyvalue.RebuildingStore;
 import io.twinsite.storage.keyvalue.RocksConfiguration;
+import io.twinsite.storage.keyvalue.RocksThrottle;
 import io.twinsite.storage.segment.SegmentDirectory;
 import io.twinsite.storage.segment.SegmentDisk;
 import java.nio.file.Path;
@@ -36,6 +40,8 @@ final class FileEnvironment implements EngineEnvironment {
     private final int partitionCount;
     private final List<ThreadPoolExecutor> executors = new ArrayList<>();
     private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private final DiskScheduler diskScheduler = new DiskScheduler(EngineClock.SYSTEM);
+    private final RocksThrottle rocksThrottle = new RocksThrottle(diskScheduler);
 
     FileEnvironment(Path directory, EngineOptions options) {
         this.directory = directory;
@@ -45,14 +51,27 @@ final class FileEnvironment implements EngineEnvironment {
 
     @Override
     public KeyValueStore openStore() {
+        startLoop("rocksdb-throttle", rocksThrottle::runRound);
         var store = new RebuildingStore(directory.resolve("rocksdb"), partitionCount, this::createRocksConfiguration);
-        startLoop("engine-scrub", store::runRound);
+        startLoop("engine-scrub", () -> runStoreRound(store));
         return store;
+    }
+
+    private long runStoreRound(RebuildingStore store) {
+        long startNanos = getClock().getNanos();
+        long checkedBytes = store.getScrubProgress().checkedBytes();
+        long delayNanos = store.runRound();
+        long stepBytes = store.getScrubProgress().checkedBytes() - checkedBytes;
+        if (stepBytes > 0) {
+            diskScheduler.finishStep(DiskWork.of(DiskClass.SCRUB, 0), startNanos, stepBytes);
+        }
+        return delayNanos;
     }
 
     private RocksConfiguration createRocksConfiguration() {
         var configuration = new RocksConfiguration(cacheBytes);
         configuration.addTieredFamily("index", KeySpace.INDEX_BLOCKS, KeySpace.INDEX_SLICES, KeySpace.INDEX_JOURNAL);
+        configuration.getDatabaseOptions().setRateLimiter(rocksThrottle.getLimiter());
         return configuration;
     }
 
@@ -79,6 +98,11 @@ final class FileEnvironment implements EngineEnvironment {
     @Override
     public EngineClock getClock() {
         return EngineClock.SYSTEM;
+    }
+
+    @Override
+    public DiskScheduler getDiskScheduler() {
+        return diskScheduler;
     }
 
     @Override
@@ -133,5 +157,6 @@ final class FileEnvironment implements EngineEnvironment {
         stopSignal.countDown();
         executors.forEach(executor -> executor.getQueue().clear());
         executors.reversed().forEach(ThreadPoolExecutor::close);
+        rocksThrottle.close();
     }
 }

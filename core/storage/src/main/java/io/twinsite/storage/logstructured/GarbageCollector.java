@@ -3,6 +3,8 @@ package io.twinsite.storage.logstructured;
 import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.StorageException;
+import io.twinsite.storage.disk.DiskClass;
+import io.twinsite.storage.disk.DiskWork;
 import io.twinsite.storage.index.IndexFiles;
 import io.twinsite.storage.index.IndexScrubber;
 import io.twinsite.storage.index.PartitionIndex;
@@ -16,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The engine's background loop: scrubs, compacts, sorts and retires segments, and deletes spare and obsolete files. */
 final class GarbageCollector {
-    /** From this share on, the collector does not take the time to delete files in steps. */
-    private static final double MIN_URGENT_WORK_FRACTION = 0.5;
+    /** Only a full node deletes a file at once. */
+    private static final double MAX_DELETION_URGENCY = 0.9;
 
     private static final int FLUSH_INTERVALS_PER_SPARE_AGE = 3;
 
@@ -35,6 +37,9 @@ final class GarbageCollector {
     private final long segmentBytes;
     private final long maxSpareAgeNanos;
     private final Map<Segment, Long> epochByEmptySegment = new HashMap<>();
+
+    /** That of the last round's compaction. Scrubs and deletions inherit it, because they delay the next. */
+    private double workFraction = SegmentCompactor.MIN_WORK_FRACTION;
 
     private volatile Measurement measurement = new Measurement(FreeSpace.UNLIMITED, 0);
     private volatile @Nullable Throwable failure;
@@ -102,8 +107,7 @@ final class GarbageCollector {
         List<Segment> sealed =
                 segments.listSegments().stream().filter(Segment::isSealed).toList();
 
-        scrubber.scrubIfDue(sealed, startNanos);
-        indexScrubber.scrubIfDue(startNanos);
+        runScrubs(sealed, startNanos);
         FreeSpace space = estimateFreeSpace();
         // A full node could not store the replacement for a lost index.
         List<Segment> collectable = space.isScarce() ? sealed : retainedSegments.selectCollectable(sealed);
@@ -112,16 +116,27 @@ final class GarbageCollector {
         if (space.isScarce()) {
             sealOpenSegments(planner);
         }
-        boolean isUrgent = space.isScarce() || planner.getWorkFraction() >= MIN_URGENT_WORK_FRACTION;
-        indexFiles.deleteObsoleteFiles(isUrgent, space.isScarce());
-        if (segments.deleteSurplusFile(space.isScarce() ? Long.MAX_VALUE : startNanos - maxSpareAgeNanos, isUrgent)) {
+        workFraction = planner.getWorkFraction();
+        double urgency = space.isScarce() ? 1 : Math.min(workFraction, MAX_DELETION_URGENCY);
+        indexFiles.deleteObsoleteFiles(urgency, space.isScarce());
+        if (segments.deleteSurplusFile(space.isScarce() ? Long.MAX_VALUE : startNanos - maxSpareAgeNanos, urgency)) {
             return 0;
         }
         List<Segment> sources = planner.selectSources();
         if (!sources.isEmpty()) {
-            return compactor.compactSegments(sources, planner.getWorkFraction()) ? 0 : NO_SPACE_NANOS;
+            return compactor.compactSegments(sources, workFraction) ? 0 : NO_SPACE_NANOS;
         }
         return planner.isIdle() && sorter.sortNextSegment(collectable, startNanos) ? 0 : IDLE_NANOS;
+    }
+
+    private void runScrubs(List<Segment> sealed, long nowNanos) {
+        var work = DiskWork.of(DiskClass.SCRUB, workFraction);
+        scrubber.scrubIfDue(sealed, nowNanos, work);
+        long startNanos = segments.getClock().getNanos();
+        long checkedBytes = indexScrubber.scrubIfDue(nowNanos);
+        if (checkedBytes > 0) {
+            segments.getScheduler().finishStep(work, startNanos, checkedBytes);
+        }
     }
 
     private void sealOpenSegments(CompactionPlanner planner) {

@@ -12,7 +12,7 @@ import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.changes.ChangeFiles;
 import io.twinsite.storage.changes.ChangeRetention;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.engine.BufferedShard;
 import io.twinsite.storage.index.IndexFiles;
 import io.twinsite.storage.index.IndexFlusher;
@@ -86,13 +86,13 @@ public final class LogStructuredEngine implements StorageEngine {
         try {
             store = addResource(environment.openStore());
             SegmentDisk disk = environment.openSegmentDisk();
-            var diskLimiter = new DiskLimiter(environment.getClock());
-            snapshotFiles = new SnapshotFiles(disk, diskLimiter, environment.createExecutor("engine-snapshot", 1));
-            segments = addResource(new SegmentTable(disk, diskLimiter));
-            logSegments = log == null ? null : new LogSegments(segments, log, diskLimiter);
-            indexFiles = new IndexFiles(environment.openIndexDisk(), diskLimiter);
-            changeFiles =
-                    new ChangeFiles(environment.openChangeDisk(), ChangeRetention.createDefault(options.shardCount()));
+            DiskScheduler diskScheduler = environment.getDiskScheduler();
+            snapshotFiles = new SnapshotFiles(disk, diskScheduler, environment.createExecutor("engine-snapshot", 1));
+            segments = addResource(new SegmentTable(disk, diskScheduler));
+            logSegments = log == null ? null : new LogSegments(segments, log, diskScheduler);
+            indexFiles = new IndexFiles(environment.openIndexDisk(), diskScheduler);
+            changeFiles = new ChangeFiles(
+                    environment.openChangeDisk(), diskScheduler, ChangeRetention.createDefault(options.shardCount()));
             garbageCollector = startShards(options, segmentBytes);
         } catch (RuntimeException exception) {
             close();
@@ -113,6 +113,10 @@ public final class LogStructuredEngine implements StorageEngine {
     @Override
     public long getLiveBytes() {
         return segments.listSegments().stream().mapToLong(Segment::getLiveBytes).sum();
+    }
+
+    public DiskScheduler getDiskScheduler() {
+        return environment.getDiskScheduler();
     }
 
     @Override
@@ -154,7 +158,7 @@ public final class LogStructuredEngine implements StorageEngine {
         List<PartitionIndex> indexes = recoverIndexes(options.partitionCount());
         var epochs = new ReclamationEpochs(options.shardCount());
         var compactor = addResource(new SegmentCompactor(segments, indexes));
-        var sorter = new SegmentSorter(compactor, options.flushInterval());
+        var sorter = new SegmentSorter(compactor, getDiskScheduler(), options.flushInterval());
         var scrubber = new SegmentScrubber(
                 segments, indexes, compactor, epochs, environment.createScrubTracker(), options.flushInterval());
         var indexScrubber = addResource(new IndexScrubber(

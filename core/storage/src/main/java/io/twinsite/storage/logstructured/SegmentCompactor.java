@@ -3,6 +3,8 @@ package io.twinsite.storage.logstructured;
 import io.twinsite.model.RecordView;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.ScanOrder;
+import io.twinsite.storage.disk.DiskClass;
+import io.twinsite.storage.disk.DiskWork;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.index.RecordMoves;
 import io.twinsite.storage.segment.ImportMerger;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentCompactor implements AutoCloseable {
     static final double MIN_WORK_FRACTION = 0.15;
 
-    private static final int READ_BUFFER_BYTES = 1 << 20;
+    private static final int READ_BUFFER_BYTES = 512 << 10;
     private static final int ORDER_SAMPLE_BYTES = 512 << 10;
 
     /** Bounds the time for which the compactor holds a partition's index. */
@@ -43,6 +45,7 @@ final class SegmentCompactor implements AutoCloseable {
     private final Map<Segment, Long> copiedBytesBySource = new HashMap<>();
     private final AtomicLong totalCopyBytes = new AtomicLong();
     private DutyCycle dutyCycle;
+    private DiskWork diskWork = DiskWork.of(DiskClass.CLEANING, MIN_WORK_FRACTION);
     private long damagedBytes;
 
     SegmentCompactor(SegmentTable segments, List<PartitionIndex> indexes) {
@@ -56,7 +59,7 @@ final class SegmentCompactor implements AutoCloseable {
      * Leaves the sealed {@code sources}, whose live records must fit in one segment, without live records. The copy is
      * sorted by partition and scan position, and has one record for a document whose import is in the sources too.
      *
-     * @param workFraction the share of one CPU to use
+     * @param workFraction the share of one CPU, and of the disk's time, to use
      * @return false if the disk had no space for the copy; nothing has moved then
      */
     boolean compactSegments(List<Segment> sources, double workFraction) {
@@ -108,7 +111,11 @@ final class SegmentCompactor implements AutoCloseable {
     private boolean moveRecords(List<Segment> sources, double workFraction, boolean scansIndex, DamageReport report) {
         damagedBytes = 0;
         dutyCycle = new DutyCycle(segments.getClock(), workFraction);
-        Segment output = segments.createSegment(outputBuffer);
+        diskWork = DiskWork.of(DiskClass.CLEANING, workFraction);
+        // The unused part of a recycled file is discarded at once, so it must be small.
+        Segment output = segments.recycleSegment(
+                outputBuffer,
+                2 * sources.stream().mapToLong(Segment::getLiveBytes).sum());
         List<RecordMoves> moves = createMovesPerPartition();
         if (scansIndex) {
             collectIndexedRecords(sources, moves);
@@ -121,7 +128,7 @@ final class SegmentCompactor implements AutoCloseable {
         }
         boolean isEmpty = output.getAppendOffset() == 0;
         // Waiting for space would block the only thread that frees any.
-        if (isEmpty || !output.tryWriteThrough(output.getAppendOffset(), () -> workFraction > MIN_WORK_FRACTION)) {
+        if (isEmpty || !output.tryWriteThrough(output.getAppendOffset(), diskWork)) {
             segments.discardSegment(output);
             return isEmpty;
         }
@@ -142,7 +149,7 @@ final class SegmentCompactor implements AutoCloseable {
         if (segment instanceof LogSegment) {
             return false;
         }
-        segment.loadPrefix(ORDER_SAMPLE_BYTES, readBuffer);
+        segment.loadPrefix(ORDER_SAMPLE_BYTES, readBuffer, diskWork);
         long previousRank = 0;
         int offset = 0;
         while (offset <= Math.min(segment.getLastRecordOffset(), ORDER_SAMPLE_BYTES)) {
@@ -175,7 +182,7 @@ final class SegmentCompactor implements AutoCloseable {
     private void collectIndexedRecords(List<Segment> sources, List<RecordMoves> moves) {
         var sourceIds = new BitSet();
         for (Segment source : sources) {
-            source.loadPrefix(source.getFileBytes(), readBuffer);
+            source.loadPrefix(source.getFileBytes(), readBuffer, diskWork);
             sourceIds.set(source.getId());
         }
         for (int partition = 0; partition < indexes.size(); partition++) {
@@ -261,7 +268,7 @@ final class SegmentCompactor implements AutoCloseable {
     }
 
     private List<RecordMoves> listRecords(Segment source) {
-        source.loadPrefix(source.getFileBytes(), readBuffer);
+        source.loadPrefix(source.getFileBytes(), readBuffer, diskWork);
         List<RecordMoves> records = createMovesPerPartition();
         if (source instanceof LogSegment logSegment) {
             logSegment.forEachRecord((record, offset) -> addRecord(records, source, offset, record));

@@ -6,6 +6,7 @@ import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.ScrubProgress;
 import io.twinsite.storage.ScrubTracker;
 import io.twinsite.storage.disk.DirectIo;
+import io.twinsite.storage.disk.DiskWork;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.LogSegment;
@@ -74,7 +75,7 @@ final class SegmentScrubber {
     }
 
     /** Evacuates at most one of the {@code sealed} segments, and checks at most one segment. */
-    void scrubIfDue(List<Segment> sealed, long nowNanos) {
+    void scrubIfDue(List<Segment> sealed, long nowNanos, DiskWork work) {
         evacuationBySegment.keySet().removeIf(segment -> segment.getLiveBytes() == 0);
         sealed.stream()
                 .filter(segment -> isEvacuationDue(segment, nowNanos))
@@ -89,7 +90,7 @@ final class SegmentScrubber {
         if (!uncheckedSegments.isEmpty() && uncheckedSegments.element().isBuffered()) {
             return;
         }
-        long checkedBytes = checkNextSegment();
+        long checkedBytes = checkNextSegment(work);
         if (!uncheckedSegments.isEmpty()) {
             tracker.recordPosition(uncheckedSegments.element().getId());
         }
@@ -152,7 +153,7 @@ final class SegmentScrubber {
     }
 
     /** Returns the number of bytes read. */
-    private long checkNextSegment() {
+    private long checkNextSegment(DiskWork work) {
         Segment segment = uncheckedSegments.poll();
         // A segment without live records may have been retired and unmapped.
         if (segment == null || segment.getLiveBytes() == 0) {
@@ -161,12 +162,11 @@ final class SegmentScrubber {
         evacuationBySegment.remove(segment);
         MemorySegment buffer = NativeMemory.allocateMemory(Math.max(1, segment.getFileBytes()));
         try {
-            var dutyCycle = new DutyCycle(segments.getClock(), SegmentCompactor.MIN_WORK_FRACTION);
             if (segment instanceof LogSegment logSegment) {
-                logSegment.verifySectors(buffer, readBuffer, dutyCycle::pauseIfDue);
+                logSegment.verifySectors(buffer, readBuffer, work);
             } else {
                 // Live bytes only fall, so a smaller sum shows an index entry whose record is not in the file.
-                compactor.verifyLiveBytes(segment, sumIntactLiveBytes(segment, buffer, dutyCycle));
+                compactor.verifyLiveBytes(segment, sumIntactLiveBytes(segment, buffer, work));
             }
         } catch (CorruptionException _) {
             segment.markDamaged();
@@ -176,8 +176,9 @@ final class SegmentScrubber {
         return segment.getFileBytes();
     }
 
-    private long sumIntactLiveBytes(Segment segment, MemorySegment buffer, DutyCycle dutyCycle) {
-        Segment onDisk = segment.readUncached(buffer, readBuffer, dutyCycle::pauseIfDue);
+    private long sumIntactLiveBytes(Segment segment, MemorySegment buffer, DiskWork work) {
+        Segment onDisk = segment.readUncached(buffer, readBuffer, work);
+        var dutyCycle = new DutyCycle(segments.getClock(), work.urgency().getAsDouble());
         long liveBytes = 0;
         boolean hasChangedIndex = false;
         int offset = 0;

@@ -1,5 +1,7 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.storage.disk.DiskClass;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.segment.Segment;
 import java.time.Duration;
 import java.util.HashMap;
@@ -10,12 +12,18 @@ import java.util.SequencedSet;
 
 /**
  * Rewrites a segment once, sorted by partition and scan position, because in arrival order a scan needs one disk read
- * per record. It does so when the segment is old, or when scans have spent that much on such reads
+ * per record. It does so when the segment is old and the node nearly idle, or when scans have spent that much on such reads
  * (journal/cold-reads.md).
  */
 final class SegmentSorter {
     /** Most records that are overwritten soon are then never moved. */
     private static final int MIN_AGE_INTERVALS = 60;
+
+    /**
+     * A node is busy if its flushes write more than this fraction of a segment per interval. Its cleaning sorts the
+     * records that last, and a sort would add 1.1 KB to each write (journal/log-or-flush.md).
+     */
+    private static final int BUSY_FLUSH_DIVISOR = 16;
 
     /** A sort takes about as many disk operations as this many small reads. */
     private static final int SMALL_READS_PER_SORT = 512;
@@ -27,6 +35,7 @@ final class SegmentSorter {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final SegmentCompactor compactor;
+    private final DiskScheduler scheduler;
     private final long intervalNanos;
     private final Map<Segment, Long> dueNanosBySegment = new HashMap<>();
     private final SequencedSet<Segment> scannedSegments = new LinkedHashSet<>();
@@ -35,9 +44,11 @@ final class SegmentSorter {
     private long smallReadCount;
 
     private long nextRewriteNanos = Long.MIN_VALUE;
+    private long totalFlushBytes;
 
     /** {@code interval} is the minimum time between two rewrites. */
-    SegmentSorter(SegmentCompactor compactor, Duration interval) {
+    SegmentSorter(SegmentCompactor compactor, DiskScheduler scheduler, Duration interval) {
+        this.scheduler = scheduler;
         this.compactor = compactor;
         this.intervalNanos = interval.toNanos();
     }
@@ -92,12 +103,20 @@ final class SegmentSorter {
             long dueNanos =
                     dueNanosBySegment.computeIfAbsent(segment, _ -> nowNanos + MIN_AGE_INTERVALS * intervalNanos);
             if (nowNanos >= dueNanos && nowNanos > nextRewriteNanos) {
-                if (sortSegment(segment, SegmentCompactor.MIN_WORK_FRACTION)) {
+                if (takeFlushBytes() > segment.getFileBytes() / BUSY_FLUSH_DIVISOR
+                        || sortSegment(segment, SegmentCompactor.MIN_WORK_FRACTION)) {
                     nextRewriteNanos = nowNanos + intervalNanos;
                 }
                 return;
             }
         }
+    }
+
+    /** Returns what the flushes have written since the previous call. */
+    private long takeFlushBytes() {
+        long previousBytes = totalFlushBytes;
+        totalFlushBytes = scheduler.getUsage(DiskClass.FLUSH).byteCount();
+        return totalFlushBytes - previousBytes;
     }
 
     void removeSegment(Segment segment) {

@@ -1,21 +1,23 @@
 package io.twinsite.storage.segment;
 
 import io.twinsite.storage.StorageException;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskClass;
+import io.twinsite.storage.disk.DiskScheduler;
+import io.twinsite.storage.disk.DiskWork;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 
-/** Deletes files, optionally in steps, because discarding many blocks at once delays the write-ahead log. */
-public record FileDeleter(SegmentDisk disk, DiskLimiter limiter) {
+/** Deletes files, in steps unless that is urgent, because discarding many blocks at once delays the write-ahead log. */
+public record FileDeleter(SegmentDisk disk, DiskScheduler scheduler) {
     private static final int TRUNCATION_STEP_BYTES = 512 << 10;
 
-    /** Deletes the file {@code name}, if it exists. */
-    public void deleteFile(String name, boolean isPaced) {
+    /** Deletes the file {@code name}, if it exists. See {@link DiskWork#urgency}. */
+    public void deleteFile(String name, double urgency) {
         try {
-            if (isPaced) {
-                truncateInSteps(name);
-            }
+            long remainingBytes = urgency < 1 ? truncateInSteps(name, DiskWork.of(DiskClass.DELETION, urgency)) : 0;
+            long startNanos = scheduler.getClock().getNanos();
             disk.deleteFile(name);
+            scheduler.finishStep(DiskWork.ofUrgent(DiskClass.DELETION), startNanos, remainingBytes);
         } catch (NoSuchFileException _) {
             // The file was lost, or never written.
         } catch (IOException exception) {
@@ -23,13 +25,15 @@ public record FileDeleter(SegmentDisk disk, DiskLimiter limiter) {
         }
     }
 
-    private void truncateInSteps(String name) throws IOException {
+    /** Returns the size that remains. */
+    private long truncateInSteps(String name, DiskWork work) throws IOException {
         try (var file = disk.openSegmentFile(name)) {
             for (long size = file.getSizeBytes() - TRUNCATION_STEP_BYTES; size > 0; size -= TRUNCATION_STEP_BYTES) {
-                long startNanos = limiter.getClock().getNanos();
+                long startNanos = scheduler.getClock().getNanos();
                 file.truncateTo(size);
-                limiter.pauseAfterStep(startNanos);
+                scheduler.finishStep(work, startNanos, TRUNCATION_STEP_BYTES);
             }
+            return file.getSizeBytes();
         }
     }
 }

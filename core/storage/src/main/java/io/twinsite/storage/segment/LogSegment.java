@@ -4,7 +4,8 @@ import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.RecordView;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.disk.Disk;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
+import io.twinsite.storage.disk.DiskWork;
 import io.twinsite.storage.wal.LogFile;
 import io.twinsite.storage.wal.Sector;
 import io.twinsite.storage.wal.SharedFiles;
@@ -23,8 +24,8 @@ public final class LogSegment extends Segment {
     private final SharedFiles files;
     private volatile boolean isRetired;
 
-    LogSegment(LogFile file, SharedLog log, DiskLimiter limiter) {
-        super(file.segmentId(), file.getName(), log.disk(), limiter, MemorySegment.NULL, /* bindsRecords= */ false);
+    LogSegment(LogFile file, SharedLog log, DiskScheduler scheduler) {
+        super(file.segmentId(), file.getName(), log.disk(), scheduler, MemorySegment.NULL, /* bindsRecords= */ false);
         this.file = file;
         this.log = log;
         this.files = log.wal().getSharedFiles();
@@ -77,11 +78,10 @@ public final class LogSegment extends Segment {
      * @param buffer has the size of the file
      * @throws CorruptionException if one is damaged or missing
      */
-    public void verifySectors(MemorySegment buffer, ByteBuffer scratch, Runnable betweenReads) {
+    public void verifySectors(MemorySegment buffer, ByteBuffer scratch, DiskWork work) {
         // The log may append meanwhile.
         int lastIndex = getLastRecordOffset() / Sector.PAYLOAD_BYTES;
-        ByteBuffer content =
-                readUncached(buffer, scratch, betweenReads).getData().asByteBuffer();
+        ByteBuffer content = readUncached(buffer, scratch, work).getData().asByteBuffer();
         int fileEnd = content.capacity() / Disk.SECTOR_BYTES;
         for (int index = 0, endIndex = lastIndex + 1; index < endIndex; index++) {
             var sector = new Sector(content, index * Disk.SECTOR_BYTES, index);

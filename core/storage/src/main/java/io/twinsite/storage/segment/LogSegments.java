@@ -2,7 +2,7 @@ package io.twinsite.storage.segment;
 
 import io.twinsite.model.RecordView;
 import io.twinsite.storage.StorageException;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.disk.MediaErrors;
 import io.twinsite.storage.wal.LogFile;
 import io.twinsite.storage.wal.SegmentKeeper;
@@ -17,19 +17,19 @@ import org.jspecify.annotations.Nullable;
 public final class LogSegments implements SegmentKeeper {
     private final SegmentTable table;
     private final SharedLog log;
-    private final DiskLimiter limiter;
+    private final DiskScheduler scheduler;
     private final Map<Integer, LogSegment> unretiredSegmentsByNumber = new ConcurrentHashMap<>();
 
     /** The files up to this one predate the restart. */
     private int lastRecoveredNumber;
 
     /** Adds the existing files to {@code table}, before any index is recovered. */
-    public LogSegments(SegmentTable table, SharedLog log, DiskLimiter limiter) {
+    public LogSegments(SegmentTable table, SharedLog log, DiskScheduler scheduler) {
         this.table = table;
         this.log = log;
-        this.limiter = limiter;
+        this.scheduler = scheduler;
         for (LogFile file : log.wal().getSharedFiles().listFiles()) {
-            var segment = new LogSegment(file, log, limiter);
+            var segment = new LogSegment(file, log, scheduler);
             if (table.tryRecoverSegment(segment)) {
                 mapRecoveredFile(segment);
                 unretiredSegmentsByNumber.put(file.number(), segment);
@@ -54,7 +54,7 @@ public final class LogSegments implements SegmentKeeper {
 
     @Override
     public void addFile(LogFile file) throws IOException {
-        var segment = new LogSegment(file, log, limiter);
+        var segment = new LogSegment(file, log, scheduler);
         segment.mapFile();
         table.addSegment(segment);
         unretiredSegmentsByNumber.put(file.number(), segment);

@@ -5,13 +5,13 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DiskFull;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
+import io.twinsite.storage.disk.DiskWork;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +23,7 @@ public sealed class Segment permits LogSegment {
     private final int id;
     private final String fileName;
     private final SegmentDisk disk;
-    private final DiskLimiter limiter;
+    private final DiskScheduler scheduler;
     private final boolean bindsRecords;
     private final AtomicLong liveBytes = new AtomicLong();
     private final AtomicInteger lastRecordOffset = new AtomicInteger();
@@ -42,14 +42,14 @@ public sealed class Segment permits LogSegment {
             int id,
             String fileName,
             SegmentDisk disk,
-            DiskLimiter limiter,
+            DiskScheduler scheduler,
             MemorySegment buffer,
             boolean bindsRecords) {
         this.bindsRecords = bindsRecords;
         this.id = id;
         this.fileName = fileName;
         this.disk = disk;
-        this.limiter = limiter;
+        this.scheduler = scheduler;
         this.data = buffer;
     }
 
@@ -182,17 +182,17 @@ public sealed class Segment permits LogSegment {
         return Location.encodeLocation(id, offset, recordBytes);
     }
 
-    /** Makes the buffer durable up to {@code endOffset}, and waits for space. Leaves the disk mostly idle unless {@code isUrgent}. */
-    public void writeThrough(int endOffset, BooleanSupplier isUrgent) {
-        while (!tryWriteThrough(endOffset, isUrgent)) {
-            limiter.getClock().pause(DiskFull.RETRY_INTERVAL_NANOS);
+    /** Makes the buffer durable up to {@code endOffset}, and waits for space. */
+    public void writeThrough(int endOffset, DiskWork work) {
+        while (!tryWriteThrough(endOffset, work)) {
+            scheduler.getClock().pause(DiskFull.RETRY_INTERVAL_NANOS);
         }
     }
 
     /** Like {@link #writeThrough}, but returns false if the disk is full. */
-    public boolean tryWriteThrough(int endOffset, BooleanSupplier isUrgent) {
+    public boolean tryWriteThrough(int endOffset, DiskWork work) {
         fileBytes =
-                new SyncingWriter(disk, limiter).writeSuffix(fileName, data.asSlice(0, endOffset), fileBytes, isUrgent);
+                new SyncingWriter(disk, scheduler).writeSuffix(fileName, data.asSlice(0, endOffset), fileBytes, work);
         return fileBytes >= endOffset;
     }
 
@@ -293,9 +293,10 @@ public sealed class Segment permits LogSegment {
      * @param buffer has the size of the file, and receives its content
      * @throws CorruptionException if the file is missing, short or unreadable
      */
-    public Segment readUncached(MemorySegment buffer, ByteBuffer scratch, Runnable betweenReads) {
+    public Segment readUncached(MemorySegment buffer, ByteBuffer scratch, DiskWork work) {
         for (int offset = 0; offset < buffer.byteSize(); offset += scratch.capacity()) {
             long length = Math.min(scratch.capacity(), buffer.byteSize() - offset);
+            long startNanos = scheduler.getClock().getNanos();
             try {
                 disk.readUncached(fileName, offset, scratch.clear());
             } catch (IOException _) {
@@ -305,16 +306,22 @@ public sealed class Segment permits LogSegment {
                 throw reportDamage(offset);
             }
             MemorySegment.copy(MemorySegment.ofBuffer(scratch.flip()), 0, buffer, offset, length);
-            betweenReads.run();
+            scheduler.finishStep(work, startNanos, length);
         }
-        return new Segment(id, fileName, disk, limiter, buffer, bindsRecords);
+        return new Segment(id, fileName, disk, scheduler, buffer, bindsRecords);
     }
 
     /** Brings up to {@code byteCount} bytes of the file into the page cache with sequential reads. */
-    public void loadPrefix(long byteCount, ByteBuffer scratch) {
+    public void loadPrefix(long byteCount, ByteBuffer scratch, DiskWork work) {
         SegmentMapping current = mapping;
-        if (current != null && !current.isLoaded()) {
-            tryLoadRange(0, Math.min(byteCount, fileBytes), scratch);
+        long endOffset = current == null || current.isLoaded() ? 0 : Math.min(byteCount, fileBytes);
+        for (long offset = 0; offset < endOffset; offset += scratch.capacity()) {
+            long length = Math.min(scratch.capacity(), endOffset - offset);
+            long startNanos = scheduler.getClock().getNanos();
+            if (!tryLoadRange(offset, offset + length, scratch)) {
+                return;
+            }
+            scheduler.finishStep(work, startNanos, length);
         }
     }
 

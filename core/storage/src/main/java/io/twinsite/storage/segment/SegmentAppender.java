@@ -3,6 +3,7 @@ package io.twinsite.storage.segment;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.RecordView;
+import io.twinsite.storage.disk.DiskWork;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -69,7 +70,7 @@ public final class SegmentAppender implements AutoCloseable {
         for (BufferedSegment buffered : bufferedSegments) {
             Segment segment = buffered.segment();
             int endOffset = segment.getAppendOffset();
-            flush.add(new FrozenChanges(_ -> segment.writeThrough(endOffset, isUrgent), () -> {}));
+            flush.add(new FrozenChanges(_ -> segment.writeThrough(endOffset, DiskWork.ofFlush(isUrgent)), () -> {}));
             if (!segment.equals(openSegment)) {
                 flush.add(new FrozenChanges(_ -> segment.seal(), () -> releaseBuffer(buffered)));
             }

@@ -3,7 +3,7 @@ package io.twinsite.storage.segment;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.disk.MediaErrors;
 import io.twinsite.storage.segment.SpareFiles.SpareFile;
 import java.io.IOException;
@@ -28,7 +28,7 @@ public final class SegmentTable implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentTable.class);
 
     private final SegmentDisk disk;
-    private final DiskLimiter limiter;
+    private final DiskScheduler scheduler;
     private final AtomicReferenceArray<Segment> segmentsById = new AtomicReferenceArray<>(Location.MAX_SEGMENT_COUNT);
     private final SequencedSet<Segment> segmentsByAge = new LinkedHashSet<>();
     private final SegmentIds ids = new SegmentIds();
@@ -40,14 +40,14 @@ public final class SegmentTable implements AutoCloseable {
     private final int[] recoveredIndexById = new int[Location.MAX_SEGMENT_COUNT];
 
     public SegmentTable(Path directory) {
-        this(new SegmentDirectory(directory), new DiskLimiter(EngineClock.SYSTEM));
+        this(new SegmentDirectory(directory), new DiskScheduler(EngineClock.SYSTEM));
     }
 
     /** Maps the existing files. They count as garbage until {@link #recoverLiveRecords} reports otherwise. */
-    public SegmentTable(SegmentDisk disk, DiskLimiter limiter) {
+    public SegmentTable(SegmentDisk disk, DiskScheduler scheduler) {
         this.disk = disk;
-        this.limiter = limiter;
-        this.fileDeleter = new FileDeleter(disk, limiter);
+        this.scheduler = scheduler;
+        this.fileDeleter = new FileDeleter(disk, scheduler);
         this.spareFiles = new SpareFiles(fileDeleter);
         try {
             for (String name : disk.listFiles()) {
@@ -60,8 +60,12 @@ public final class SegmentTable implements AutoCloseable {
         }
     }
 
+    public DiskScheduler getScheduler() {
+        return scheduler;
+    }
+
     public EngineClock getClock() {
-        return limiter.getClock();
+        return scheduler.getClock();
     }
 
     public Segment getSegment(long location) {
@@ -84,8 +88,13 @@ public final class SegmentTable implements AutoCloseable {
     }
 
     /** Like {@link #createSegment}, for a segment that will become full. It overwrites a spare file if there is one. */
-    public synchronized Segment recycleSegment(MemorySegment buffer) {
-        SpareFile spare = spareFiles.takeLargestFile();
+    public Segment recycleSegment(MemorySegment buffer) {
+        return recycleSegment(buffer, Long.MAX_VALUE);
+    }
+
+    /** Takes no spare file that is larger than {@code maxFileBytes}. */
+    public synchronized Segment recycleSegment(MemorySegment buffer, long maxFileBytes) {
+        SpareFile spare = spareFiles.takeLargestFile(maxFileBytes);
         if (spare == null) {
             return createSegment(buffer);
         }
@@ -113,14 +122,14 @@ public final class SegmentTable implements AutoCloseable {
 
     /** Removes an unsealed segment that no index has referred to, and deletes what was written of it. */
     public void discardSegment(Segment segment) {
-        fileDeleter.deleteFile(getFileName(segment.getId()), /* isPaced= */ false);
+        fileDeleter.deleteFile(getFileName(segment.getId()), /* urgency= */ 1);
         removeSegment(segment);
         releaseId(segment.getId());
     }
 
     /** Deletes a spare file that exceeds their limit or was retired by {@code cutoffNanos}; returns false if none does. */
-    public boolean deleteSurplusFile(long cutoffNanos, boolean isUrgent) {
-        SpareFile deleted = spareFiles.deleteSurplusFile(cutoffNanos, isUrgent);
+    public boolean deleteSurplusFile(long cutoffNanos, double urgency) {
+        SpareFile deleted = spareFiles.deleteSurplusFile(cutoffNanos, urgency);
         if (deleted != null) {
             releaseId(deleted.segmentId());
         }
@@ -247,7 +256,7 @@ public final class SegmentTable implements AutoCloseable {
     }
 
     private Segment addSegment(int id, MemorySegment buffer, boolean bindsRecords) {
-        var segment = new Segment(id, getFileName(id), disk, limiter, buffer, bindsRecords);
+        var segment = new Segment(id, getFileName(id), disk, scheduler, buffer, bindsRecords);
         addSegment(segment);
         return segment;
     }

@@ -4,7 +4,9 @@ import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DirectIo;
 import io.twinsite.storage.disk.Disk;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskClass;
+import io.twinsite.storage.disk.DiskScheduler;
+import io.twinsite.storage.disk.DiskWork;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -41,7 +43,11 @@ public final class SnapshotFiles {
     /** Charged per queued chunk, so that {@link #MAX_QUEUED_BYTES} also bounds the executor's queue. */
     private static final int TASK_OVERHEAD_BYTES = 16 << 10;
 
+    /** The partition lacks a replica meanwhile, and its leader limits the rate. */
+    private static final DiskWork WORK = DiskWork.ofUrgent(DiskClass.SNAPSHOT);
+
     private final SegmentDisk disk;
+    private final DiskScheduler scheduler;
     private final FileDeleter fileDeleter;
     private final Executor executor;
     private final Set<String> recoveredNames = ConcurrentHashMap.newKeySet();
@@ -59,9 +65,10 @@ public final class SnapshotFiles {
     private @Nullable ByteBuffer readBuffer;
 
     /** Deletes the partial files on {@code disk}. {@code executor} must have one thread. */
-    public SnapshotFiles(SegmentDisk disk, DiskLimiter limiter, Executor executor) {
+    public SnapshotFiles(SegmentDisk disk, DiskScheduler scheduler, Executor executor) {
         this.disk = disk;
-        this.fileDeleter = new FileDeleter(disk, limiter);
+        this.scheduler = scheduler;
+        this.fileDeleter = new FileDeleter(disk, scheduler);
         this.executor = executor;
         try {
             for (String name : disk.listFiles()) {
@@ -168,7 +175,7 @@ public final class SnapshotFiles {
                     disk.renameFile(completeName, partialName);
                     disk.syncDirectory();
                 }
-                fileDeleter.deleteFile(partialName, /* isPaced= */ writtenBytes > SYNC_INTERVAL_BYTES);
+                fileDeleter.deleteFile(partialName, /* urgency= */ writtenBytes > SYNC_INTERVAL_BYTES ? 0 : 1);
                 totalBytes.addAndGet(-writtenBytes);
                 return null;
             });
@@ -191,6 +198,7 @@ public final class SnapshotFiles {
                     throw new IOException("too little space to install the snapshots: stagedBytes=%d, usableBytes=%d"
                             .formatted(stagedBytes, usableBytes));
                 }
+                long startNanos = scheduler.getClock().getNanos();
                 file.writeBytes(writtenBytes, frame.flip());
                 writtenBytes += frame.capacity();
                 totalBytes.addAndGet(frame.capacity());
@@ -198,6 +206,7 @@ public final class SnapshotFiles {
                     file.syncData();
                     syncedBytes = writtenBytes;
                 }
+                scheduler.finishStep(WORK, startNanos, frame.capacity());
                 if (chunk.length == 0) {
                     disk.renameFile(partialName, completeName);
                     disk.syncDirectory();
@@ -243,7 +252,9 @@ public final class SnapshotFiles {
                 int skippedBytes = (int) (readPosition % Disk.BLOCK_BYTES);
                 int byteCount = Math.min(length - offset, READ_BUFFER_BYTES - skippedBytes);
                 buffer.clear().limit(Math.ceilDiv(skippedBytes + byteCount, Disk.BLOCK_BYTES) * Disk.BLOCK_BYTES);
+                long startNanos = scheduler.getClock().getNanos();
                 disk.readUncached(completeName, readPosition - skippedBytes, buffer);
+                scheduler.finishStep(WORK, startNanos, buffer.position());
                 if (buffer.position() < skippedBytes + byteCount) {
                     throw new EOFException("the snapshot is truncated: file=" + disk.describeFile(completeName));
                 }

@@ -15,7 +15,7 @@ final class SpareFiles {
     /** One round of compaction retires up to this many segments. */
     static final int MAX_RETAINED_COUNT = 8;
 
-    /** Above this count, freeing the space matters more than the latency. */
+    /** From this count on, freeing the space matters more than the latency. */
     private static final int MAX_PACED_COUNT = 24;
 
     /** A file that is not {@code isReusable} only waits for its deletion. */
@@ -37,9 +37,9 @@ final class SpareFiles {
         return files.stream().mapToLong(SpareFile::sizeBytes).sum();
     }
 
-    synchronized @Nullable SpareFile takeLargestFile() {
+    synchronized @Nullable SpareFile takeLargestFile(long maxBytes) {
         SpareFile largest = files.stream()
-                .filter(SpareFile::isReusable)
+                .filter(file -> file.isReusable() && file.sizeBytes() <= maxBytes)
                 .max(Comparator.comparingLong(SpareFile::sizeBytes))
                 .orElse(null);
         files.remove(largest);
@@ -48,9 +48,9 @@ final class SpareFiles {
 
     /** Deletes and returns the oldest file that is not reusable, exceeds the limit or was retired by {@code cutoffNanos}. */
     @Nullable
-    SpareFile deleteSurplusFile(long cutoffNanos, boolean isUrgent) {
+    SpareFile deleteSurplusFile(long cutoffNanos, double urgency) {
         SpareFile file;
-        boolean isPaced;
+        double backlogUrgency;
         synchronized (this) {
             file = files.stream()
                     .filter(spare -> !spare.isReusable()
@@ -61,10 +61,10 @@ final class SpareFiles {
             if (file == null) {
                 return null;
             }
-            isPaced = !isUrgent && files.size() <= MAX_PACED_COUNT;
+            backlogUrgency = (double) (files.size() - MAX_RETAINED_COUNT) / (MAX_PACED_COUNT - MAX_RETAINED_COUNT);
             files.remove(file);
         }
-        deleter.deleteFile(file.name(), isPaced);
+        deleter.deleteFile(file.name(), Math.max(urgency, backlogUrgency));
         return file;
     }
 }

@@ -2,30 +2,30 @@ package io.twinsite.storage.segment;
 
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DiskFull;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
+import io.twinsite.storage.disk.DiskWork;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.util.function.BooleanSupplier;
 
 /** Writes files in synced steps, which keeps the disk's queue short for the write-ahead log's commits. */
-public record SyncingWriter(SegmentDisk disk, DiskLimiter limiter) {
+public record SyncingWriter(SegmentDisk disk, DiskScheduler scheduler) {
     private static final int URGENT_STEP_BYTES = 512 << 10;
     private static final int PACED_STEP_BYTES = 256 << 10;
 
     /** Makes a new file durable, and waits for space. */
-    public void writeFile(String name, MemorySegment content, BooleanSupplier isUrgent) {
-        long offset = writeSuffix(name, content, 0, isUrgent);
+    public void writeFile(String name, MemorySegment content, DiskWork work) {
+        long offset = writeSuffix(name, content, 0, work);
         while (offset < content.byteSize()) {
-            limiter.getClock().pause(DiskFull.RETRY_INTERVAL_NANOS);
-            offset = writeSuffix(name, content, offset, isUrgent);
+            scheduler.getClock().pause(DiskFull.RETRY_INTERVAL_NANOS);
+            offset = writeSuffix(name, content, offset, work);
         }
     }
 
     /**
      * Makes {@code content} durable from {@code fromOffset} on, and returns its size, or the offset at which the disk was
-     * full. Leaves the disk mostly idle unless {@code isUrgent}.
+     * full.
      */
-    long writeSuffix(String name, MemorySegment content, long fromOffset, BooleanSupplier isUrgent) {
+    long writeSuffix(String name, MemorySegment content, long fromOffset, DiskWork work) {
         long offset = fromOffset;
         boolean isSyncing = false;
         try (var file = disk.openSegmentFile(name)) {
@@ -34,17 +34,18 @@ public record SyncingWriter(SegmentDisk disk, DiskLimiter limiter) {
                 disk.syncDirectory();
             }
             while (offset < content.byteSize()) {
-                boolean isPaced = !isUrgent.getAsBoolean();
-                long startNanos = limiter.getClock().getNanos();
-                long stepBytes = Math.min(isPaced ? PACED_STEP_BYTES : URGENT_STEP_BYTES, content.byteSize() - offset);
+                long startNanos = scheduler.getClock().getNanos();
+                long stepBytes =
+                        Math.min(work.isUrgent() ? URGENT_STEP_BYTES : PACED_STEP_BYTES, content.byteSize() - offset);
                 isSyncing = false;
                 file.writeBytes(offset, content.asSlice(offset, stepBytes).asByteBuffer());
                 isSyncing = true;
                 file.syncData();
                 offset += stepBytes;
-                if (isPaced && offset < content.byteSize()) {
-                    limiter.pauseAfterStep(startNanos);
-                }
+                scheduler.finishStep(
+                        offset < content.byteSize() ? work : DiskWork.ofUrgent(work.diskClass()),
+                        startNanos,
+                        stepBytes);
             }
         } catch (IOException exception) {
             // A failed sync may have lost data, whatever its cause.

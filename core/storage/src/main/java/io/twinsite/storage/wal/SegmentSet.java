@@ -1,9 +1,13 @@
 package io.twinsite.storage.wal;
 
+import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.Disk;
+import io.twinsite.storage.disk.DiskClass;
 import io.twinsite.storage.disk.DiskFile;
 import io.twinsite.storage.disk.DiskFull;
+import io.twinsite.storage.disk.DiskScheduler;
+import io.twinsite.storage.disk.DiskWork;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,6 +41,9 @@ final class SegmentSet implements Closeable {
     /** A full node retires up to this many segments at once, and may not get the space back if it deletes them. */
     private static final int MIN_SPARE_FILE_COUNT = 2;
 
+    /** The next commits need the file that is being prepared, and a deletion holds the lock of that work. */
+    private static final DiskWork WORK = DiskWork.ofUrgent(DiskClass.LOG_FILES);
+
     /** A commit may wait for one such write, so it is short. */
     private static final int ZERO_STEP_BYTES = 256 << 10;
 
@@ -48,6 +55,7 @@ final class SegmentSet implements Closeable {
     private final Executor preparationExecutor;
     private final ByteBuffer zeros;
     private final SharedFiles sharedFiles;
+    private volatile DiskScheduler scheduler = new DiskScheduler(EngineClock.SYSTEM);
     private final ConcurrentSkipListMap<Integer, WalSegment> segments = new ConcurrentSkipListMap<>();
 
     /** The obsolete files. Only the holder of this object's monitor changes it. */
@@ -68,6 +76,10 @@ final class SegmentSet implements Closeable {
         this.preparationExecutor = preparationExecutor;
         this.zeros = disk.allocateWriteBuffer();
         this.sharedFiles = new SharedFiles(disk, this);
+    }
+
+    void setDiskScheduler(DiskScheduler newScheduler) {
+        scheduler = newScheduler;
     }
 
     SharedFiles getSharedFiles() {
@@ -292,7 +304,9 @@ final class SegmentSet implements Closeable {
         if (countSurplusFiles() > 0) {
             String fileName = getFileName(spareNumbers.remove());
             try {
+                long startNanos = scheduler.getClock().getNanos();
                 disk.deleteFile(fileName);
+                scheduler.finishStep(WORK, startNanos, segmentBytes);
             } catch (IOException exception) {
                 // The next preparation lists the file again.
                 LOGGER.warn("cannot delete an obsolete write-ahead log segment: file={}", fileName, exception);
@@ -351,7 +365,10 @@ final class SegmentSet implements Closeable {
             long alignedSize = file.getSizeBytes() / Disk.BLOCK_BYTES * Disk.BLOCK_BYTES;
             int stepBytes = Math.min(ZERO_STEP_BYTES, zeros.capacity());
             for (long position = alignedSize; position < segmentBytes; position += stepBytes) {
-                file.writeUncached(position, zeros.clear().limit((int) Math.min(stepBytes, segmentBytes - position)));
+                long startNanos = scheduler.getClock().getNanos();
+                int length = (int) Math.min(stepBytes, segmentBytes - position);
+                file.writeUncached(position, zeros.clear().limit(length));
+                scheduler.finishStep(WORK, startNanos, length);
             }
             file.syncData();
             // Reads may have cached the old content in large folios, which each small commit would dirty as a whole.

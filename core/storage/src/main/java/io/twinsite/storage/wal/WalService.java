@@ -3,7 +3,9 @@ package io.twinsite.storage.wal;
 import io.twinsite.model.LatencyHistogram;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.DiskFull;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.disk.FileDisk;
+import io.twinsite.storage.disk.SlowCommitDetector;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
@@ -13,9 +15,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link WriteAheadLog} on the file system, with one thread that commits and one that prepares segments. */
 public final class WalService implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WalService.class);
+
     private final ExecutorService threads = Executors.newFixedThreadPool(
             2, Thread.ofPlatform().name("wal-", 0).daemon().factory());
     private final Semaphore submitSignal = new Semaphore(0);
@@ -23,6 +30,7 @@ public final class WalService implements AutoCloseable {
     private final WriteAheadLog log;
     private volatile boolean isClosed;
     private LongSupplier commitDelayNanos = () -> 0;
+    private @Nullable SlowCommitDetector slowCommits;
     private Runnable commitStartListener = () -> {};
     private Runnable commitEndListener = () -> {};
 
@@ -44,6 +52,12 @@ public final class WalService implements AutoCloseable {
     /** Sets how long the writer waits for more batches before each commit. Call it before {@link #startWriter}. */
     public void setCommitDelay(LongSupplier delayNanos) {
         commitDelayNanos = delayNanos;
+    }
+
+    /** Has the log's file work counted by {@code scheduler}, and slow commits logged. Call it before {@link #startWriter}. */
+    public void setDiskScheduler(DiskScheduler scheduler) {
+        log.setDiskScheduler(scheduler);
+        slowCommits = new SlowCommitDetector(scheduler);
     }
 
     /** Returns the durations of the commits: one write and one sync each. */
@@ -91,6 +105,14 @@ public final class WalService implements AutoCloseable {
         }
     }
 
+    private void recordCommit(long startNanos, long endNanos) {
+        syncLatency.recordNanos(endNanos - startNanos);
+        String slowCommit = slowCommits == null ? null : slowCommits.recordCommit(startNanos, endNanos);
+        if (slowCommit != null) {
+            LOGGER.info("a write-ahead log commit was slow: {}", slowCommit);
+        }
+    }
+
     private void commitUntilClosed(IntConsumer durabilityListener) {
         while (!isClosed) {
             if (log.hasSubmittedBatches()) {
@@ -104,7 +126,7 @@ public final class WalService implements AutoCloseable {
                 }
                 log.syncCommit(durabilityListener);
                 commitEndListener.run();
-                syncLatency.recordNanos(System.nanoTime() - commitStartNanos);
+                recordCommit(commitStartNanos, System.nanoTime());
             } else {
                 submitSignal.acquireUninterruptibly();
             }

@@ -4,6 +4,7 @@ import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.disk.Disk;
 import io.twinsite.storage.disk.DiskFull;
+import io.twinsite.storage.disk.DiskScheduler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -297,6 +298,10 @@ public final class WriteAheadLog implements AutoCloseable {
     }
 
     /** Deletes the files that a longer log has left behind. One shard calls it in each tick. */
+    void setDiskScheduler(DiskScheduler scheduler) {
+        segments.setDiskScheduler(scheduler);
+    }
+
     void deleteSurplusFileIfDue() {
         segments.countTick();
         if (++tickCount % TICKS_PER_DELETION == 0 || retentionSpace.spareBytes() <= 0) {

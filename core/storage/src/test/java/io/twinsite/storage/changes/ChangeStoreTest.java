@@ -11,9 +11,11 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.storage.ChangeLog;
+import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.NotResidentException;
 import io.twinsite.storage.ReadScope;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.memory.MemoryDisk;
 import java.io.IOException;
@@ -361,7 +363,7 @@ class ChangeStoreTest {
     }
 
     private void restartStore() {
-        files = new ChangeFiles(disk, RETENTION);
+        files = new ChangeFiles(disk, new DiskScheduler(EngineClock.SYSTEM), RETENTION);
         store = new ChangeStore(0, files, scope, pendingLoads::add, _ -> {});
         store.tick(nowNanos);
     }

@@ -8,7 +8,7 @@ import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.changes.ChangeFiles;
 import io.twinsite.storage.changes.ChangeRetention;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.memory.MemoryDisk;
@@ -33,8 +33,8 @@ class BufferedShardTest implements DocumentBackend {
             new MemoryKeyValueStore(),
             this,
             _ -> {},
-            new SnapshotFiles(new MemoryDisk(), new DiskLimiter(EngineClock.SYSTEM), Runnable::run),
-            new ChangeFiles(new MemoryDisk(), ChangeRetention.createDefault(1)));
+            new SnapshotFiles(new MemoryDisk(), new DiskScheduler(EngineClock.SYSTEM), Runnable::run),
+            new ChangeFiles(new MemoryDisk(), new DiskScheduler(EngineClock.SYSTEM), ChangeRetention.createDefault(1)));
 
     @Override
     public Documents openDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.StagedSnapshot;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.memory.MemoryEngine;
 import io.twinsite.storage.segment.SnapshotFiles;
@@ -20,7 +20,7 @@ class SnapshotInstallerTest implements StagedSnapshot.InstallListener {
     private final MemoryEngine engine = new MemoryEngine(EngineOptions.createDefault(PARTITION_COUNT, 1));
     private final ArrayDeque<Runnable> fileTasks = new ArrayDeque<>();
     private final SnapshotInstaller installer = new SnapshotInstaller(
-            new SnapshotFiles(new MemoryDisk(), new DiskLimiter(EngineClock.SYSTEM), fileTasks::add));
+            new SnapshotFiles(new MemoryDisk(), new DiskScheduler(EngineClock.SYSTEM), fileTasks::add));
     private final List<Boolean> outcomes = new ArrayList<>();
 
     @Test

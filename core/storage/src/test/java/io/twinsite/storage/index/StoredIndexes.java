@@ -1,7 +1,7 @@
 package io.twinsite.storage.index;
 
 import io.twinsite.storage.EngineClock;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.memory.EngineDisks;
 import io.twinsite.storage.memory.MemoryDisk;
@@ -40,7 +40,7 @@ public final class StoredIndexes {
     /** Returns {@code disks} with the index as release 0.3.0 stores it: up to 40 checkpoints, and chunks 1 to 3. */
     public static EngineDisks convertToRocksRows(EngineDisks disks, int partitionCount) {
         MemoryKeyValueStore store = disks.store().copyStore();
-        var files = new IndexFiles(disks.indexDisk(), new DiskLimiter(EngineClock.SYSTEM));
+        var files = new IndexFiles(disks.indexDisk(), new DiskScheduler(EngineClock.SYSTEM));
         for (int partition = 0; partition < partitionCount; partition++) {
             IndexSlice[] slices =
                     Stream.generate(IndexSlice::new).limit(IndexSlice.COUNT).toArray(IndexSlice[]::new);

@@ -13,6 +13,8 @@ import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.ScanOrder;
+import io.twinsite.storage.disk.DiskClass;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.memory.EngineDisks;
 import java.io.IOException;
 import java.time.Duration;
@@ -59,6 +61,17 @@ class ColdScanTest {
 
         assertThat(cost.readCount()).isBetween(1L, (long) disks.segmentDisk().getMappingCount());
         assertThat(cost.byteCount()).isLessThan(11L * EXPECTED.size() * BODY_BYTES / 10);
+    }
+
+    @Test
+    void sortsNoOldSegmentWhileNodeIsBusy() {
+        DiskScheduler scheduler = engine.getEngine().getDiskScheduler();
+        for (int step = 0; step < 120; step++) {
+            scheduler.chargeBytes(DiskClass.FLUSH, SEGMENT_BYTES);
+            engine.skipTime(Duration.ofSeconds(10), 1);
+        }
+
+        assertThat(measureColdScan().readCount()).isGreaterThan(100);
     }
 
     @Test

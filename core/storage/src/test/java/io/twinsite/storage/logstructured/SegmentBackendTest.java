@@ -9,7 +9,7 @@ import io.twinsite.model.Key;
 import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.ScrubTracker;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.engine.UnflushedBytes;
 import io.twinsite.storage.index.IndexFiles;
 import io.twinsite.storage.index.IndexFlusher;
@@ -84,10 +84,10 @@ class SegmentBackendTest {
                 var appender = new SegmentAppender(segments, SEGMENT_BYTES)) {
             var prefetcher = new Prefetcher(segments, Runnable::run);
             var epochs = new ReclamationEpochs(1);
-            var sorter = new SegmentSorter(compactor, Duration.ZERO);
+            var sorter = new SegmentSorter(compactor, segments.getScheduler(), Duration.ZERO);
             var scrubber = new SegmentScrubber(
                     segments, List.of(index), compactor, epochs, new ScrubTracker(segments.getClock()), Duration.ZERO);
-            var indexFiles = new IndexFiles(new MemoryDisk(), new DiskLimiter(segments.getClock()));
+            var indexFiles = new IndexFiles(new MemoryDisk(), new DiskScheduler(segments.getClock()));
             var indexScrubber = new IndexScrubber(indexFiles, Duration.ZERO, 0);
             var indexFlusher = new IndexFlusher(indexFiles, List.of(index), SEGMENT_BYTES);
             var collector = new GarbageCollector(

@@ -7,6 +7,8 @@ import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.ScrubTracker;
+import io.twinsite.storage.disk.DiskClass;
+import io.twinsite.storage.disk.DiskWork;
 import io.twinsite.storage.index.IndexEntry;
 import io.twinsite.storage.index.IndexUpdateQueue;
 import io.twinsite.storage.index.PartitionIndex;
@@ -130,7 +132,8 @@ class SegmentCompactorTest {
             clearedIndex.clear();
 
             if (isScrubbed) {
-                scrubber.scrubIfDue(List.of(segment), segments.getClock().getNanos());
+                scrubber.scrubIfDue(
+                        List.of(segment), segments.getClock().getNanos(), DiskWork.ofUrgent(DiskClass.SCRUB));
                 assertThat(scrubber.getProgress().completedPassCount()).isOne();
             } else {
                 compactor.compactSegments(List.of(segment), 1);

@@ -4,6 +4,8 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.storage.disk.DiskClass;
+import io.twinsite.storage.disk.DiskWork;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -54,7 +56,7 @@ class SegmentTableTest {
         Segment recycled = segments.recycleSegment(MemorySegment.ofArray(new byte[64]));
         appendRecord(recycled, "new");
         long lastLocation = appendRecord(recycled, "er");
-        recycled.writeThrough(recycled.getAppendOffset(), () -> true);
+        recycled.writeThrough(recycled.getAppendOffset(), DiskWork.ofUrgent(DiskClass.FLUSH));
 
         closeTable();
         openTable();
@@ -70,7 +72,7 @@ class SegmentTableTest {
         segments.retireSegment(writeSealedSegment("old"), RETIRED_NANOS);
 
         assertThat(segments.createSegment(MemorySegment.NULL).getId()).isEqualTo(3);
-        assertThat(segments.deleteSurplusFile(RETIRED_NANOS, false)).isTrue();
+        assertThat(segments.deleteSurplusFile(RETIRED_NANOS, 0)).isTrue();
         assertThat(segments.createSegment(MemorySegment.NULL).getId()).isEqualTo(4);
     }
 
@@ -84,8 +86,8 @@ class SegmentTableTest {
 
         writeSealedSegment("new");
 
-        assertThat(segments.deleteSurplusFile(RETIRED_NANOS - 1, false)).isTrue();
-        assertThat(segments.deleteSurplusFile(RETIRED_NANOS - 1, false)).isTrue();
+        assertThat(segments.deleteSurplusFile(RETIRED_NANOS - 1, 0)).isTrue();
+        assertThat(segments.deleteSurplusFile(RETIRED_NANOS - 1, 0)).isTrue();
         assertThat(directory.toFile().list()).containsExactly("000003.segment");
     }
 
@@ -110,8 +112,8 @@ class SegmentTableTest {
                 .toList()
                 .forEach(segment -> segments.retireSegment(segment, RETIRED_NANOS));
 
-        assertThat(segments.deleteSurplusFile(RETIRED_NANOS - 1, false)).isTrue();
-        assertThat(segments.deleteSurplusFile(RETIRED_NANOS - 1, false)).isFalse();
+        assertThat(segments.deleteSurplusFile(RETIRED_NANOS - 1, 0)).isTrue();
+        assertThat(segments.deleteSurplusFile(RETIRED_NANOS - 1, 0)).isFalse();
         File[] files = directory.toFile().listFiles();
         assertThat(files).hasSize(SpareFiles.MAX_RETAINED_COUNT);
     }
@@ -119,7 +121,7 @@ class SegmentTableTest {
     private Segment writeSealedSegment(String content) {
         Segment segment = segments.recycleSegment(MemorySegment.ofArray(new byte[content.length()]));
         appendRecord(segment, content);
-        segment.writeThrough(segment.getAppendOffset(), () -> true);
+        segment.writeThrough(segment.getAppendOffset(), DiskWork.ofUrgent(DiskClass.FLUSH));
         segment.seal();
         return segment;
     }
