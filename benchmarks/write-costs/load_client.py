@@ -23,8 +23,8 @@ from node_sampler import get_next_sample_time
 BENCH_START_SECONDS = 8
 SERVING_TIMEOUT_SECONDS = 300
 SCRAPE_TIMEOUT_SECONDS = 120
-# With uniform keys, the garbage reaches its limit after about one write per document.
-AGING_WRITES_PER_DOCUMENT = 2.5
+# With uniform keys, cleaning starts after one write per document, and its output still grows after three.
+AGING_WRITES_PER_DOCUMENT = 4
 AGING_CONCURRENCY = 2048
 FIRST_AGING_SECONDS = 15
 # Bounds the size of the history that bench records.

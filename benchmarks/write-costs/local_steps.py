@@ -30,6 +30,7 @@ from node_sampler import (
 
 SATURATION_RATE = "max"
 COUNTER_PATTERN = re.compile(r"^twinsite_(\w+_(?:total|count))\{.*\} (\S+)$", re.MULTILINE)
+BACKGROUND_BYTES_PATTERN = re.compile(r'^twinsite_disk_background_bytes_total\{class="(\w+)".* (\S+)$', re.MULTILINE)
 GAUGE_NAMES = ("documents", "engine_live_bytes")
 DATA_DIRECTORIES = ("wal", "engine/segments", "engine/index", "engine/changes", "engine/rocksdb")
 SECTOR_BYTES = 512
@@ -84,8 +85,11 @@ def sample_node(cluster: Cluster, node: Node, pid: int) -> Counter[str]:
     peer_filter = f"sport != :{node.kv_port} and sport != :{urlsplit(node.http_url).port}"
     for inode, packet_count in read_sent_packets(pid, peer_filter).items():
         sample[f"peer_packets/{inode}"] = packet_count
-    for name, value in COUNTER_PATTERN.findall(fetch_metrics(cluster, node)):
+    metrics = fetch_metrics(cluster, node)
+    for name, value in COUNTER_PATTERN.findall(metrics):
         sample[name] += int(float(value))
+    for disk_class, value in BACKGROUND_BYTES_PATTERN.findall(metrics):
+        sample[f"background_bytes {disk_class}"] += int(float(value))
     return sample
 
 

@@ -91,9 +91,11 @@ def format_space(levels: dict[str, int]) -> str:
 
 def format_disk_bytes(result: dict[str, Any]) -> list[str]:
     write_count = result["bench"]["load"]["total"]["acknowledged_count"]
+    background_bytes = select_counters(result["increases"], "background_bytes")
     return [
         f"  bytes per write, by thread: {format_shares(select_counters(result['increases'], 'written_bytes'), write_count)}",
         f"  bytes per write, all programs on the device: {result['increases']['device_bytes'] / write_count:.0f}",
+        f"  bytes per write that the scheduler read, wrote or freed: {format_shares(background_bytes, write_count)}",
         f"  at the start: {format_space(result['first_levels'])}",
         f"  at the end: {format_space(result['last_levels'])}",
     ]
