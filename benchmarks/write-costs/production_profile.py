@@ -118,7 +118,7 @@ def run_production(options: Namespace, directory: Path) -> Iterator[tuple[dict[s
         step = Step(f"{index + 1}-{rate}", rate, options.mix, options.warmup, options.duration, ["--skip-verify"])
         steady = run_step(options, directory, step)
         yield steady, format_disk_bytes(steady)
-    gets = run_cold_step(options, directory, "cold-gets", "standard", warmup_seconds=4)
+    gets = run_cold_step(options, directory, "cold-gets", "read", warmup_seconds=4)
     yield gets, format_reads(gets, "cold get", gets["bench"]["load"]["total"]["read_latency"]["count"])
     restart_nodes(options, directory)
     puts = run_cold_step(options, directory, "cold-puts-after-restart", "import", warmup_seconds=0)

@@ -61,7 +61,7 @@ public final class KeySelector {
                         : selectOwnKey();
             case UPSERT ->
                 random.nextDouble() < SHARED_FRACTION ? keys.getSharedIndex(sharedRanks.sample() - 1) : selectOwnKey();
-            case IMPORT -> selectOwnKey();
+            case IMPORT, READ -> selectOwnKey();
             case CONTENDED -> keys.getSharedIndex(random.nextInt(keys.sharedCount()));
         };
     }

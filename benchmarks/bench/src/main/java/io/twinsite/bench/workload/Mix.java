@@ -11,6 +11,8 @@ public enum Mix {
     UPSERT(0, 0, 0),
     /** Only upserts of own keys, and their imports: the writes that need no read from disk. */
     IMPORT(0, 0, 0),
+    /** Like {@link #IMPORT}, with one read per write. */
+    READ(0, 0, 1),
     /** Every operation goes to a uniformly chosen shared key. */
     CONTENDED(0.10, 0.05, 0.15);
 
@@ -30,6 +32,10 @@ public enum Mix {
             return OperationType.REPLACE;
         }
         return sample < conditionalFraction + deleteFraction ? OperationType.DELETE : OperationType.UPSERT;
+    }
+
+    public boolean hasLocks() {
+        return this == STANDARD || this == CONTENDED;
     }
 
     public double getExtraReadsPerWrite() {
