@@ -58,7 +58,7 @@ public final class BenchOptions {
             paramLabel = "MIX",
             description =
                     "standard (default), upsert (no reads, locks or importers), import (no reads, locks or shared keys),"
- + " read (import, with one read per write) or contended.")
+                            + " read (import, with one read per write) or contended.")
     Mix mix = Mix.STANDARD;
 
     @Option(names = "--keys", paramLabel = "N", description = "Own keys per site (default: 100000).")
@@ -239,7 +239,8 @@ public final class BenchOptions {
 
     /** Returns the key space that the options describe. */
     KeySpace createStandardKeySpace() {
-        int defaultLockedCount = mix.hasLocks() ? Math.min(CUSTOMER_LOCKED_KEY_COUNT, keyCount / OWN_KEYS_PER_LOCKED_KEY) : 0;
+        int defaultLockedCount =
+                mix.hasLocks() ? Math.min(CUSTOMER_LOCKED_KEY_COUNT, keyCount / OWN_KEYS_PER_LOCKED_KEY) : 0;
         return createScaledKeySpace(scaleCount(requireNonNullElse(lockedKeyCount, defaultLockedCount)));
     }
 
