@@ -18,6 +18,9 @@ repeats it. No format changes.
 Without the copies, `FullSiteMergeTest` exhausted a disk in another way. They had caused early flushes, and the WAL now grew by small
 commits while a paced flush ran. A full node therefore flushes without pauses.
 
+Once the log became the store, cleaning lifted the test's disks just above their reserve, and the scans logged their copies again. That exhausted a
+disk with 9 of 12 scheduler seeds. The leader now logs copies only if the disks' headroom covers every shard's budget for them, and none of the 12 does.
+
 **Cost.** On a full disk, the end of a partition's scan waits for one more round trip, and flushes can delay the WAL.
 
 **Tests.** `MergeScanSpaceTest` and `verification/reproductions/merge_scan_exhausts_full_site.py`.

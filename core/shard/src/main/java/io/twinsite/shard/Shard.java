@@ -170,6 +170,7 @@ public final class Shard implements AutoCloseable {
         spaceAdmission = new SpaceAdmission(siteSpace, raft, storeContext.getBacklogBudget(), catchUpRate, clock);
         inboundRate = new InboundRate(siteSpace, raft, clock, settings.self().number(), id);
         storeContext.setMergeSpaceFinder(spaceAdmission::getMergeSpace);
+        storeContext.setHeadroomTest(inboundRate::hasHeadroom);
         rangeRepairer = new RangeRepairer(settings.self(), clock, storeContext.getStorage(), peerShards, raft);
         requestExecutor =
                 new RequestExecutor(partitions, storeContext, persistence, spaceAdmission, environment.executor());

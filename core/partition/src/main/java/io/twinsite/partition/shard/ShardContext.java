@@ -12,6 +12,7 @@ import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.storage.ShardStorage;
 import java.util.ArrayDeque;
+import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -34,6 +35,7 @@ public final class ShardContext {
     private final ResourceLimits resourceLimits;
     private final DeferredReplies deferredReplies;
     private IntFunction<MergeSpace> mergeSpaceFinder = _ -> MergeSpace.AMPLE;
+    private BiPredicate<Integer, Long> headroomTest = (_, _) -> true;
     private final FollowerPriority followerPriority;
     private final Budget salvageSlots = new Budget(1);
     private final RemoteClocks remoteClocks = new RemoteClocks();
@@ -228,6 +230,15 @@ public final class ShardContext {
 
     public DeferredReplies getDeferredReplies() {
         return deferredReplies;
+    }
+
+    public void setHeadroomTest(BiPredicate<Integer, Long> headroomTest) {
+        this.headroomTest = headroomTest;
+    }
+
+    /** Returns whether the disks of {@code partition} have room if every shard's leaders log {@code sizeBytes} at once. */
+    public boolean hasDiskHeadroom(int partition, long sizeBytes) {
+        return headroomTest.test(partition, sizeBytes);
     }
 
     public void setMergeSpaceFinder(IntFunction<MergeSpace> mergeSpaceFinder) {

@@ -43,8 +43,12 @@ final class ScanAdmission {
         return state.getValue(HeaderField.TRIMMED_SEQUENCE) < untrimmedSequence;
     }
 
+    /** The scans can fill their budget before the next measurement shows that a disk has become full. */
     boolean hasSpaceForCopies() {
-        return getSpace() == MergeSpace.AMPLE;
+        return getSpace() == MergeSpace.AMPLE
+                && context.hasDiskHeadroom(
+                        state.getCommitted().getPartition(),
+                        context.getResourceLimits().getMergeScans().getLimitBytes());
     }
 
     /** Charges the mutation that was appended last. */

@@ -83,7 +83,8 @@ public final class InboundRate {
         return Math.floorMod(clock.getWallNanos() - slotIndex * SLOT_NANOS, cycleNanos) < SLOT_NANOS / 3;
     }
 
-    private boolean hasHeadroom(int partition, double costBytes) {
+    /** Returns whether a quorum of {@code partition} has room if each shard of its nodes takes {@code costBytes}. */
+    public boolean hasHeadroom(int partition, double costBytes) {
         long requiredBytes = (long) (costBytes * DISK_BYTES_PER_COST_BYTE * HEADROOM_DIVISOR * shardCount);
         return site.getMinHeadroomBytes() >= requiredBytes
                 || raft.hasReachableQuorum(partition, node -> site.getHeadroomBytes(node) >= requiredBytes);
