@@ -30,7 +30,7 @@ rates that protect something other than the thread remain: the peer windows, `Ca
 rates, and the pauses between large writes. So do the followers' `ApplyQueue`, the sender's limits per turn, the read
 bytes per tick and the time slice of HTTP queries.
 
-`DiskLimiter` joins the pauses of segment writes and file deletion. One thread pauses as a flush did
+`DiskLimiter`, which the [disk scheduler](disk-scheduler.md) later replaced, joins the pauses of segment writes and file deletion. One thread pauses as a flush did
 before; several share a third of the time. Its effect on latency was not measured. The segment scrub stays outside:
 it runs on the collector's thread, where pauses of up to 3 s per segment would delay compaction.
 
