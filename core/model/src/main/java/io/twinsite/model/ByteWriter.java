@@ -143,6 +143,14 @@ public final class ByteWriter {
         return buffer;
     }
 
+    /** Continues in {@code newBuffer}, which must have room for the written bytes, and returns the previous array. */
+    public byte[] replaceBuffer(byte[] newBuffer) {
+        byte[] oldBuffer = buffer;
+        System.arraycopy(oldBuffer, 0, newBuffer, 0, size);
+        buffer = newBuffer;
+        return oldBuffer;
+    }
+
     public byte[] toByteArray() {
         return Arrays.copyOf(buffer, size);
     }

@@ -1,5 +1,6 @@
 package io.twinsite.storage.wal;
 
+import io.twinsite.model.ArrayPool;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardLog {
     /** A slow sync leaves hundreds of batches pending. Discarding them afterwards would fill the old generation. */
-    private static final int MAX_SPARE_BYTES = 16 << 20;
+    private static final int MAX_SPARE_BUFFER_BYTES = 16 << 20;
+
+    private static final int MAX_SPARE_BYTES = 1 << 20;
 
     private static final int RELEASED_GROUPS_PER_CALL = 64;
     private static final int MIN_ENTRIES_BEFORE_STATE_COPY = 8;
@@ -25,6 +28,7 @@ public final class ShardLog {
     private final WriteAheadLog log;
     private final ArrayDeque<WalBatch> pendingBatches = new ArrayDeque<>();
     private final ArrayDeque<WalBatch> spareBatches = new ArrayDeque<>();
+    private final ArrayPool batchBuffers = WalBatch.createPool(MAX_SPARE_BUFFER_BYTES);
 
     /** By group ID, the {@link WriteAheadLog#countSegmentsOfNewWrites} at its last relocation. */
     private final Map<Integer, Long> segmentCountsAtRelocation = new HashMap<>();
@@ -56,7 +60,7 @@ public final class ShardLog {
         this.shardIndex = shardIndex;
         this.options = options;
         this.log = log;
-        this.openBatch = new WalBatch(shardIndex);
+        this.openBatch = new WalBatch(shardIndex, batchBuffers);
         this.nextReleaseGroupId = shardIndex;
     }
 
@@ -202,9 +206,9 @@ public final class ShardLog {
                 relocation.onBatchDurable(durableBatchNumber, batch.getDurableAddress());
             }
             pendingBytes -= batch.getSizeBytes();
-            if (batch.isReusable() && spareBytes + batch.getCapacityBytes() <= MAX_SPARE_BYTES) {
+            batch.clear();
+            if (spareBytes + batch.getCapacityBytes() <= MAX_SPARE_BYTES) {
                 spareBytes += batch.getCapacityBytes();
-                batch.clear();
                 spareBatches.push(batch);
             }
             if (durableBatchNumber == releaseBatchNumber) {
@@ -340,7 +344,7 @@ public final class ShardLog {
 
     private WalBatch takeEmptyBatch() {
         if (spareBatches.isEmpty()) {
-            return new WalBatch(shardIndex);
+            return new WalBatch(shardIndex, batchBuffers);
         }
         WalBatch batch = spareBatches.pop();
         spareBytes -= batch.getCapacityBytes();

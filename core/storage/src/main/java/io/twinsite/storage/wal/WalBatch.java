@@ -1,5 +1,6 @@
 package io.twinsite.storage.wal;
 
+import io.twinsite.model.ArrayPool;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.storage.CorruptionException;
@@ -21,13 +22,27 @@ final class WalBatch {
     private static final int LOST_COPY = 6;
     private static final int COPY_END = 7;
 
-    private static final int MAX_REUSABLE_BYTES = 1 << 20;
+    private static final byte[] NO_BYTES = {};
+    private static final int MIN_BUFFER_BYTES = 4 << 10;
+
+    /** Few sizes make their arrays interchangeable, and a growing batch is copied less often. */
+    private static final int GROWTH_FACTOR = 4;
+
+    private static final int MAX_POOLED_SHIFT = 22;
+
+    /** The most that a record takes besides its payload or state. */
+    private static final int MAX_FIELD_BYTES = 64;
+
     private static final int OVERHEAD_BYTES = 128;
     private static final long NOT_DURABLE = -1;
 
     private final int shardIndex;
-    private final ByteWriter records = new ByteWriter();
-    private ByteBuffer recordView = ByteBuffer.wrap(records.getBuffer());
+    private final ArrayPool buffers;
+    private final ByteWriter records = new ByteWriter(0);
+
+    /** The length for which the array of {@link #records} was taken. */
+    private int requestedBytes;
+
     private volatile long durableAddress = NOT_DURABLE;
 
     // Two values per entry: its group ID and offset, then its index. Decoding the records instead would miss the cache.
@@ -56,8 +71,15 @@ final class WalBatch {
         default void visitCopyEnd(int groupId, long baseIndex, long baseTerm) {}
     }
 
-    WalBatch(int shardIndex) {
+    /** {@code buffers} is a result of {@link #createPool}. */
+    WalBatch(int shardIndex, ArrayPool buffers) {
         this.shardIndex = shardIndex;
+        this.buffers = buffers;
+    }
+
+    /** Most batches are small and a few large, so arrays that stayed with their batches would all become large. */
+    static ArrayPool createPool(long maxIdleBytes) {
+        return new ArrayPool(MAX_POOLED_SHIFT, maxIdleBytes);
     }
 
     /** Decodes one batch, or the concatenated batches of a commit. */
@@ -108,6 +130,7 @@ final class WalBatch {
 
     /** Returns the offset that {@link RecordVisitor#visitEntry} reports for the new record. */
     int addEntry(int groupId, long index, long term, int type, byte[] buffer, int length) {
+        reserveRecord(length);
         addIndexRecord(ENTRY, groupId, index, term);
         int offset = records.getSize();
         if (entryLocatorCount == entryLocators.length) {
@@ -121,6 +144,7 @@ final class WalBatch {
 
     /** Returns the offset that {@link RecordVisitor#visitCopy} reports for the new record. */
     int addCopy(int groupId, long index, WalEntry entry) {
+        reserveRecord(entry.payload().length);
         addIndexRecord(COPY, groupId, index, entry.term());
         int offset = records.getSize();
         addPayload(entry.type(), entry.payload(), entry.payload().length);
@@ -137,6 +161,7 @@ final class WalBatch {
     }
 
     void addState(int groupId, byte[] state) {
+        reserveRecord(state.length);
         records.writeByte(STATE);
         records.writeVarLong(groupId);
         records.writeBytes(state);
@@ -158,13 +183,8 @@ final class WalBatch {
         return records.getSize();
     }
 
-    /** Returns a view that is valid until the next call. */
-    @SuppressWarnings("ByteBufferBackingArray") // Only the array's identity is used.
     ByteBuffer wrapRecords() {
-        if (recordView.array() != records.getBuffer()) {
-            recordView = ByteBuffer.wrap(records.getBuffer());
-        }
-        return recordView.clear().limit(records.getSize());
+        return ByteBuffer.wrap(records.getBuffer(), 0, records.getSize());
     }
 
     void forEachEntry(EntryVisitor visitor) {
@@ -190,15 +210,13 @@ final class WalBatch {
 
     /** Returns the approximate heap that the batch retains after {@link #clear}. */
     long getCapacityBytes() {
-        return records.getBuffer().length + (long) entryLocators.length * Long.BYTES + OVERHEAD_BYTES;
+        return (long) entryLocators.length * Long.BYTES + OVERHEAD_BYTES;
     }
 
-    boolean isReusable() {
-        return records.getBuffer().length <= MAX_REUSABLE_BYTES;
-    }
-
+    /** Also releases the array of the records. */
     void clear() {
         records.clear();
+        replaceBuffer(0);
         entryLocatorCount = 0;
         durableAddress = NOT_DURABLE;
     }
@@ -209,7 +227,28 @@ final class WalBatch {
         records.writeRaw(buffer, 0, length);
     }
 
+    private void reserveRecord(int variableBytes) {
+        long requiredBytes = (long) records.getSize() + variableBytes + MAX_FIELD_BYTES;
+        if (requiredBytes <= records.getBuffer().length) {
+            return;
+        }
+        long capacityBytes = MIN_BUFFER_BYTES;
+        while (capacityBytes <= requiredBytes && capacityBytes < 1 << MAX_POOLED_SHIFT) {
+            capacityBytes *= GROWTH_FACTOR;
+        }
+        // The pool's array is one byte longer. An array that is too large for it doubles.
+        replaceBuffer(Math.toIntExact(
+                capacityBytes > requiredBytes ? capacityBytes - 1 : Math.max(requiredBytes, 2L * records.getSize())));
+    }
+
+    private void replaceBuffer(int length) {
+        buffers.releaseBuffer(
+                records.replaceBuffer(length == 0 ? NO_BYTES : buffers.takeBuffer(length)), requestedBytes);
+        requestedBytes = length;
+    }
+
     private void addIndexRecord(int recordType, int groupId, long index, long term) {
+        reserveRecord(0);
         records.writeByte(recordType);
         records.writeVarLong(groupId);
         records.writeVarLong(index);
