@@ -29,11 +29,6 @@ public record DocumentMetadata(
     static final int DELETED = 1;
     static final int LIVE_WITH_INHERITED_ATTRIBUTES = 2;
 
-    public DocumentMetadata {
-        if (deleted && localAttributes.isInherited()) {
-            throw new IllegalArgumentException("a tombstone cannot inherit attributes: version=" + version);
-        }
-    }
 
     // The version's timestamp usually equals its vector entry and the CAS, so both differences take one byte.
     public static DocumentMetadata readFrom(ByteReader reader) {
@@ -98,6 +93,9 @@ public record DocumentMetadata(
     }
 
     static int encodeState(boolean isDeleted, boolean inheritsAttributes) {
+        if (isDeleted && inheritsAttributes) {
+            throw new IllegalArgumentException("a stored tombstone cannot inherit attributes");
+        }
         return inheritsAttributes ? LIVE_WITH_INHERITED_ATTRIBUTES : isDeleted ? DELETED : LIVE;
     }
 

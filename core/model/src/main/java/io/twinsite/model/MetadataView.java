@@ -147,9 +147,6 @@ public final class MetadataView implements Metadata {
 
     @Override
     public void writeLocalAttributes(ByteWriter writer) {
-        if (isDeleted && inheritsAttributes) {
-            throw new IllegalStateException("a tombstone cannot inherit attributes: version=" + version());
-        }
         writer.writeBytes(attributeBuffer, 0, attributeBytes);
     }
 

@@ -60,9 +60,6 @@ public final class RecordWriter {
                 record.getStartOffset(),
                 record.getAttributePrefixOffset() - record.getStartOffset());
         boolean inheritsAttributes = attributeRecord != null && attributeRecord.inheritsAttributes();
-        if (inheritsAttributes && record.isDeleted()) {
-            throw new IllegalArgumentException("a tombstone cannot inherit attributes: key=" + record.getKey());
-        }
         output.getBuffer()[startOffset + record.getStateOffset() - record.getStartOffset()] =
                 (byte) DocumentMetadata.encodeState(record.isDeleted(), inheritsAttributes);
         if (attributeRecord == null) {

@@ -109,6 +109,23 @@ class ColdReadTest {
     }
 
     @Test
+    void readsNothingForUpsertOfDeletedDocumentAndItsReplication() {
+        putDocuments(WEST);
+        executeWrite(WEST, new Request.Write(createKey(0), new Update.Delete(), Condition.NONE));
+        waitForReplication();
+        evictAllDocuments();
+        long readCount = countBackgroundReads();
+
+        executeWrite(EAST, scenario.createPut(0));
+        waitForReplication();
+
+        assertThat(countBackgroundReads()).isEqualTo(readCount);
+        assertThat(scenario.getDocument(WEST, 0)).isInstanceOf(Response.Found.class);
+        assertThat(scenario.getDocument(WEST, 1)).isInstanceOf(Response.Found.class);
+        assertThat(sumStatuses(WEST, PartitionStatus::documentCount)).isEqualTo(DOCUMENT_COUNT);
+    }
+
+    @Test
     void readsNoContentForImportBehindUncommittedImport() {
         putDocuments(EAST);
         evictAllDocuments();
@@ -155,11 +172,14 @@ class ColdReadTest {
         assertThat(scenario.getDocument(WEST, 0)).isInstanceOf(Response.Found.class);
     }
 
+    /** The index does not answer for a document of this size. */
     @Test
-    void reportsSentinelForTombstoneThatWasNotPrefetched() {
+    void reportsSentinelForLargeDocumentThatWasNotPrefetched() {
         putDocuments(WEST);
         Key key = createKey(0);
-        executeWrite(WEST, new Request.Write(key, new Update.Delete(), Condition.NONE));
+        byte[] body = new byte[8 << 10];
+        cluster.getScheduler().getRandom().nextBytes(body);
+        executeWrite(WEST, new Request.Write(key, new Update.Put(0, body), Condition.NONE));
         evictAllDocuments();
         var stream = cluster.findLeader(cluster.getGroup(WEST, key))
                 .orElseThrow()

@@ -57,11 +57,11 @@ public final class DocumentWriter {
     }
 
     /**
-     * Reads the newest metadata of a live document as {@link DocumentTable#tryReadCachedMetadata} does. It may
+     * Reads the newest metadata of a document or tombstone as {@link DocumentTable#tryReadCachedMetadata} does. It may
      * only let a write succeed: a refusal, a duplicate or a loss needs {@link #getMetadata}, which compares the key.
      */
     public boolean tryReadCachedMetadata(Key key, MetadataView target) {
-        return state.tryReadCachedMetadata(key, target) && !target.deleted() && !restoreGap.needsChangeSequence(target);
+        return state.tryReadCachedMetadata(key, target) && !restoreGap.needsChangeSequence(target);
     }
 
     /** Returns whether no committed record holds content of {@code key}, which is normally absent then. Reads no record. */

@@ -270,7 +270,7 @@ public final class LocalWriter {
         boolean isBlindPut = replacedName == null && condition.kind() == Condition.Kind.NONE;
         if (!(hasCas || isBlindPut)
                 || !documents.tryReadCachedMetadata(key, cachedMetadata)
-                || (hasCas && condition.cas() != cachedMetadata.cas())) {
+                || (hasCas && (cachedMetadata.deleted() || condition.cas() != cachedMetadata.cas()))) {
             return null;
         }
         if (replacedName != null && cachedMetadata.inheritsAttributes()) {

@@ -53,11 +53,11 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
     @Override
     public boolean tryReadCachedMetadata(Key key, MetadataView target) {
         DocumentMetadata metadata = getMetadata(key);
-        if (metadata == null || metadata.deleted()) {
+        if (metadata == null) {
             return false;
         }
         target.copyFrom(new DocumentMetadata(
-                metadata.version(), metadata.vector(), false, metadata.cas(), 0, Attributes.INHERITED));
+                metadata.version(), metadata.vector(), metadata.deleted(), metadata.cas(), 0, Attributes.INHERITED));
         return true;
     }
 

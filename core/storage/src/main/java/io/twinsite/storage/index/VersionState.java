@@ -10,7 +10,7 @@ import io.twinsite.model.Site;
 import java.lang.foreign.MemorySegment;
 
 /**
- * What an index entry caches of a live document's metadata: its version, vector and CAS, and the {@link AttributeNames}
+ * What an index entry caches of a document's metadata: its version, vector, CAS and whether it is deleted, and the {@link AttributeNames}
  * ID of its local attributes. Each of the two parts is exact or unknown.
  */
 final class VersionState {
@@ -24,10 +24,13 @@ final class VersionState {
     private static final long SIGN_MASK = Long.MIN_VALUE;
     private static final long SPARE_MASK = SIGN_MASK | SPARE_BYTE_MASK;
 
+    private static final long DELETED_MASK = 0x80 << Byte.SIZE;
+    private static final long NAME_ID_MASK = SPARE_BYTE_MASK & ~DELETED_MASK;
+
     /** The sign bit means that the version is known. The spare byte is the counter of the CAS. */
     long eastWord;
 
-    /** The sign bit means that this entry is the version. The spare byte is the name ID. */
+    /** The sign bit means that this entry is the version. The spare byte is the name ID, and a tombstone's mark. */
     long westWord;
 
     /** The unsigned number of ticks from the version to the CAS, which covers 78 hours. */
@@ -39,20 +42,21 @@ final class VersionState {
         casTickCount = 0;
     }
 
-    /** Keeps the name ID. The version becomes unknown if {@code document} is a tombstone or does not fit. */
+    /** Keeps the name ID. The version becomes unknown if {@code document} does not fit. */
     void setVersion(RecordView document) {
         long east = document.getVectorEntry(Site.EAST);
         long west = document.getVectorEntry(Site.WEST);
         long cas = document.getCas();
         long tickCount = (cas >> COUNTER_BITS) - (document.getTimestamp() >> COUNTER_BITS);
         eastWord = 0;
-        westWord &= SPARE_BYTE_MASK;
-        if (!document.isDeleted()
-                && document.getTimestamp() == document.getVectorEntry(document.getSite())
+        westWord &= NAME_ID_MASK;
+        if (document.getTimestamp() == document.getVectorEntry(document.getSite())
                 && ((east | west | cas) & SPARE_MASK) == 0
                 && tickCount >>> Integer.SIZE == 0) {
             eastWord = SIGN_MASK | east | (cas & BYTE_MASK) << Byte.SIZE;
-            westWord |= (document.getSite() == Site.WEST ? SIGN_MASK : 0) | west;
+            westWord |= (document.getSite() == Site.WEST ? SIGN_MASK : 0)
+                    | (document.isDeleted() ? DELETED_MASK : 0)
+                    | west;
             casTickCount = (int) tickCount;
         }
     }
@@ -62,11 +66,11 @@ final class VersionState {
     }
 
     int getNameId() {
-        return (int) (westWord >>> Byte.SIZE & BYTE_MASK);
+        return (int) ((westWord & NAME_ID_MASK) >>> Byte.SIZE);
     }
 
     void setNameId(int nameId) {
-        westWord = (westWord & ~SPARE_BYTE_MASK) | (long) nameId << Byte.SIZE;
+        westWord = (westWord & ~NAME_ID_MASK) | (long) nameId << Byte.SIZE;
     }
 
     boolean hasVersion() {
@@ -83,7 +87,7 @@ final class VersionState {
         target.setVersion(target.getVectorEntry(site), site);
         long casTicks = (target.timestamp() >> COUNTER_BITS) + Integer.toUnsignedLong(casTickCount);
         long cas = casTicks << COUNTER_BITS | (eastWord >>> Byte.SIZE & BYTE_MASK);
-        target.setState(/* newIsDeleted= */ false, cas, /* newChangeSequence= */ 0);
+        target.setState((westWord & DELETED_MASK) != 0, cas, /* newChangeSequence= */ 0);
         target.setLocalAttributes(
                 getNameId() == AttributeNames.NO_ATTRIBUTES ? Attributes.EMPTY : Attributes.INHERITED);
         return true;

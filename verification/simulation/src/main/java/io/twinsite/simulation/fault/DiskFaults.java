@@ -56,6 +56,7 @@ final class DiskFaults {
                         "rocksdb_damage_on_all_replicas",
                         node -> damageAllReplicas(node.getId().site())),
                 new Fault("log_read_error", node -> loseData(List.of(node), SimulatedNode::failLogSector)),
+                new Fault("log_file_damage", node -> loseData(List.of(node), this::damageLogFiles)),
                 new Fault("failed_fsync", DiskFaults::failSync),
                 new Fault("io_error", this::failOperations),
                 new Fault("full_disk", node -> fillDisks(List.of(node))),
@@ -224,6 +225,18 @@ final class DiskFaults {
                 damage.accept(node.getDisks().engine().segmentDisk(), random);
             }
         });
+    }
+
+    // The log's files hold most documents, and the newest ones also the entries.
+    private void damageLogFiles(SimulatedNode node) {
+        var random = cluster.getScheduler().getRandom();
+        for (int count = random.nextInt(MAX_SEGMENT_FAULTS); count >= 0; count--) {
+            if (random.nextBoolean()) {
+                node.flipLogBit();
+            } else {
+                node.failLogSector();
+            }
+        }
     }
 
     // The parity restores one fault. Several may lose an index, because each of these small files has only a copy.
