@@ -29,7 +29,6 @@ public record DocumentMetadata(
     static final int DELETED = 1;
     static final int LIVE_WITH_INHERITED_ATTRIBUTES = 2;
 
-
     // The version's timestamp usually equals its vector entry and the CAS, so both differences take one byte.
     public static DocumentMetadata readFrom(ByteReader reader) {
         var vector = VersionVector.readFrom(reader);

@@ -233,8 +233,7 @@ final class SegmentBackend implements DocumentBackend {
                 throw new IllegalArgumentException("the record belongs to another partition: partition=%d, expected=%d"
                         .formatted(record.getPartition(), partition));
             }
-            unflushedBytes.addBytes(
-                    record.getRecordBytes());
+            unflushedBytes.addBytes(record.getRecordBytes());
             summaryKey = null;
             long location = logLocation == Location.NONE ? appender.appendRecord(record) : logLocation;
             updateQueue.enqueueRecord(
