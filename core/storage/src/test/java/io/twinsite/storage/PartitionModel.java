@@ -205,6 +205,7 @@ public final class PartitionModel {
             var viewedMetadata = new MetadataView();
             ContentView view = table.viewContent(key, viewedMetadata);
             if (view != null) {
+                assertThat(viewedMetadata.deleted()).isFalse();
                 assertThat(new Document(key, viewedMetadata.toMetadata(), view.decodeContent()))
                         .isEqualTo(partial);
             }

@@ -163,7 +163,8 @@ final class SegmentBackend implements DocumentBackend {
             if (entry == null
                     || entry.lacksContent()
                     || Location.getRoundedBytes(entry.contentLocation()) > RecordCodec.MAX_VIEWED_RECORD_BYTES
-                    || !getIndex().tryReadVersionState(entry.position(), entry.fingerprint(), metadata)) {
+                    || !getIndex().tryReadVersionState(entry.position(), entry.fingerprint(), metadata)
+                    || metadata.deleted()) {
                 return null;
             }
             loader.requireEntry(entry, /* includesContent= */ true);
