@@ -51,6 +51,9 @@ final class ShardPersistence {
     }
 
     void tick(long nowNanos) {
+        if (wal.isWaitingForSpace()) {
+            storage.requestFlush();
+        }
         storage.tick(nowNanos, _ -> {});
         reportDurableBatches();
         retention = retentionPolicy.selectRetention(wal, log);

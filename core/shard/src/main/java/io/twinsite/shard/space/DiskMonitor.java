@@ -100,6 +100,7 @@ public final class DiskMonitor {
         // The space that counts as free must be freed at once.
         boolean isScarce = newLevel != SpaceLevel.AVAILABLE || reclamationPollCount > 0;
         wal.setSpaceScarce(isScarce);
+        wal.limitGrowth(headroomBytes, /* isFlushPending= */ unflushedBytes > 0);
         engine.setFreeSpace(new FreeSpace(Math.max(0, freeBytes - targetBytes - unflushedBytes), isScarce));
         measureFilesIfDue(wal, engine, applyInjectedFault(freeBytes));
         wal.setRetentionSpace(new RetentionSpace(

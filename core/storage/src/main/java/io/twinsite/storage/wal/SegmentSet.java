@@ -215,16 +215,17 @@ final class SegmentSet implements Closeable {
         }
     }
 
-    /** Waits for the next segment's file, and repeats its preparation if that lacked space. */
-    void completePreparation() {
+    /** Waits for the next segment's file, repeats its preparation if that lacked space, and returns whether it exists. */
+    boolean completePreparation(boolean mayAllocate) {
         waitForPreparation();
         if (preparation.isCompletedExceptionally() && !DiskFull.isCauseOf(preparation.exceptionNow())) {
             throw StorageException.wrapFailure("segment preparation failed", preparation.exceptionNow());
         }
         if (!isPrepared()) {
             preparation = CompletableFuture.completedFuture(
-                    prepareFile(getNextNumber(), getFirstNumber(), /* mayAllocate= */ true));
+                    prepareFile(getNextNumber(), getFirstNumber(), mayAllocate));
         }
+        return isPrepared();
     }
 
     /** Returns whether a rotation would neither wait nor allocate a file. */
@@ -248,7 +249,7 @@ final class SegmentSet implements Closeable {
 
     /** Starts a segment after the last, which is synced, and retires the segments below {@code requiredNumber}. */
     WalSegment startNextSegment(int requiredNumber, ByteBuffer writeBuffer) throws IOException {
-        completePreparation();
+        completePreparation(/* mayAllocate= */ true);
         int previousEndSector =
                 segments.isEmpty() ? 0 : getSegment(segments.lastKey()).getEndSector();
         WalSegment segment = openSegment(getNextNumber());

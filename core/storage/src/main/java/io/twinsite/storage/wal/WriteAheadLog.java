@@ -48,6 +48,7 @@ public final class WriteAheadLog implements AutoCloseable {
     private volatile WalSegment activeSegment;
     private volatile int segmentCountLimit = Integer.MAX_VALUE;
     private volatile RetentionSpace retentionSpace = RetentionSpace.UNLIMITED;
+    private volatile long maxSegmentCount = Long.MAX_VALUE;
     private volatile boolean isWaitingForSpace;
     private long tickCount;
     private long commitAddress;
@@ -161,6 +162,18 @@ public final class WriteAheadLog implements AutoCloseable {
         segments.setSpaceScarce(isScarce);
     }
 
+    /**
+     * While space is scarce, makes the log wait for the flush instead of taking the space that the flush needs, because
+     * only that lets it retire a segment. Thread-safe.
+     *
+     * @param headroomBytes the space that the flushes will leave
+     */
+    public void limitGrowth(long headroomBytes, boolean isFlushPending) {
+        // A new segment's entries may be flushed too.
+        long addedCount = Math.max(headroomBytes / options.segmentBytes() / 2 - 1, isFlushPending ? 0 : 1);
+        maxSegmentCount = segments.getSegmentCount() + addedCount;
+    }
+
     /** Returns whether the last {@link #writeCommit} found no space. It must then be repeated instead of synced. */
     public boolean isWaitingForSpace() {
         return isWaitingForSpace;
@@ -177,7 +190,13 @@ public final class WriteAheadLog implements AutoCloseable {
             segments.resumePreparation();
             int requiredSegment = findRequiredSegment();
             if (isRotationRequired(requiredSegment) || isRetirementDue()) {
-                segments.completePreparation();
+                // A rotation that retires a segment is the only way to get one back.
+                boolean mayAllocate = requiredSegment > segments.getFirstNumber()
+                        || segments.getSegmentCount() < maxSegmentCount;
+                if (!segments.completePreparation(mayAllocate)) {
+                    isWaitingForSpace = true;
+                    return;
+                }
                 isRepeatable = false;
                 activeSegment = segments.startNextSegment(requiredSegment, writeBuffer);
                 isRepeatable = true;
