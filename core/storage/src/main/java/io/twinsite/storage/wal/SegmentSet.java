@@ -222,8 +222,8 @@ final class SegmentSet implements Closeable {
             throw StorageException.wrapFailure("segment preparation failed", preparation.exceptionNow());
         }
         if (!isPrepared()) {
-            preparation = CompletableFuture.completedFuture(
-                    prepareFile(getNextNumber(), getFirstNumber(), mayAllocate));
+            preparation =
+                    CompletableFuture.completedFuture(prepareFile(getNextNumber(), getFirstNumber(), mayAllocate));
         }
         return isPrepared();
     }

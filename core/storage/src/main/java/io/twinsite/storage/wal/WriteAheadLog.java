@@ -191,8 +191,8 @@ public final class WriteAheadLog implements AutoCloseable {
             int requiredSegment = findRequiredSegment();
             if (isRotationRequired(requiredSegment) || isRetirementDue()) {
                 // A rotation that retires a segment is the only way to get one back.
-                boolean mayAllocate = requiredSegment > segments.getFirstNumber()
-                        || segments.getSegmentCount() < maxSegmentCount;
+                boolean mayAllocate =
+                        requiredSegment > segments.getFirstNumber() || segments.getSegmentCount() < maxSegmentCount;
                 if (!segments.completePreparation(mayAllocate)) {
                     isWaitingForSpace = true;
                     return;
