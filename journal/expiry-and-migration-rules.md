@@ -1,7 +1,7 @@
 # Rules 11 and 13, as modelled
 
-Rules 11 (expiry) and 13 (migrated writes) were written before any code or model. `check_expiry.py` (5 scenarios, 191,779
-states, 13 mutants, 5 s) and `check_migration.py` (2 scenarios, 375,289 states, 9 mutants, 12 s) check them for one
+Rules 11 (expiry) and 13 (migrated writes) were written before any code or model. `check_expiry.py` (6 scenarios, about 200,000
+states, 16 mutants, 6 s) and `check_migration.py` (2 scenarios, 375,289 states, 9 mutants, 12 s) check them for one
 document. The central idea of each holds: an expiry with the same version beats no write, and a copy with the source's
 timestamp needs no new case in rule 3. The first wording left these holes. Each was found while writing the model; the
 mutant shows the violation.
@@ -15,6 +15,7 @@ mutant shows the violation.
 | Rule 7's marker removes "the tombstone" | The origin may still hold the live document: its sweep lags, or it was locked. Ignoring the marker leaves the sites different, and removing it silently hides it from the feed | `marker-needs-tombstone`, `marker-skips-expiry` | The marker expires it first |
 | "Merges treat an expired document as its tombstone" | Rule 10 takes one version with two contents for a reissued version. A restored site's live copy then revives the other site's tombstone, and a replay gets a conflict record. Comparing by the clock does not help while the clocks differ | `merge-compares-states`, `tombstone-drops-expiry` | The tombstone keeps the expiry time, which tells it from a delete |
 | "Expiry follows the site's time" | A site that starts with wrong clocks while the link is down expires documents for good. The other site keeps them under the same version, so nothing ever reconciles the two (P5) | `expiry-trusts-one-site` | Unconfirmed forward steps are left out, as for purges (`FloorLimit`) |
+| "The step is not streamed" | *Both* sites follow a wrong time, which is corrected between their sweeps. One keeps the document until its true expiry. The simulator's `cluster_clock_step` fault pointed to this | `no-expiry-marker`, `merge-keeps-unexpired-copy` | A step under a doubtful time streams a marker for that one version, and a merge repeats it |
 
 Two more came from reading the code, and are outside the model. A lock request that waits in a queue could lock the
 document again and again past its expiry, so a grant now takes the expiry step first. Record repair assumed that a version
@@ -25,8 +26,8 @@ both sites' times have passed. A correction would then bring the document back. 
 lock and queue, and a queue that forms for a hidden document makes it visible again. The chosen rule costs lateness instead:
 a site whose machines all reboot while the link is down expires documents late by its downtime, until it hears the other site.
 
-What remains: if *both* sites agree on a wrong time and it is corrected during the sweep, one may have expired documents that
-the other keeps until their true expiry. `verify` reports them.
+Downtime counts as a forward step, so for 7 to 14 days after a reboot of a whole site each of its expiries sends a marker of
+about 50 bytes. What remains: a cluster that was *created* with both sites' clocks ahead sends none.
 
 ## Rule 13
 

@@ -23,6 +23,7 @@ from check_model import (
 
 # The true time reaches DUE during a run. Only a wrong clock reaches DISTANT.
 NEVER, DUE, DISTANT = 0, 1, 2
+STREAM_KINDS = ("write", "purge", "expiry")
 
 
 class Document(NamedTuple):
@@ -36,7 +37,7 @@ ABSENT = Document()
 
 
 class Entry(NamedTuple):
-    kind: str  # write | purge in a stream or a queue; put | touch | delete | lock in a queue
+    kind: str  # write | purge | expiry in a stream or a queue; put | touch | delete | lock in a queue
     document: Document
 
 
@@ -51,6 +52,7 @@ class Site(NamedTuple):
     verdicts: frozenset[Version] = frozenset()
     absent_version: Version = NO_VERSION
     is_live_in_feed: bool = False
+    early_versions: frozenset[Version] = frozenset()  # Those that expired while both sites' clocks were wrong.
 
 
 class Budget(NamedTuple):
@@ -116,6 +118,11 @@ class Model:
 
     def resolve_entry(self, site: Site, site_id: int, entry: Entry) -> Site:
         current, incoming = site.document, entry.document
+        if entry.kind == "expiry":
+            is_current = current.version == incoming.version and not current.deleted
+            if not is_current and not current.deleted and self.mutant == "expiry-marker-ignores-version":
+                return store_document(site, current._replace(deleted=True))
+            return self.expire_document(site, site_id) if is_current else site
         if entry.kind == "purge":
             if current.version != incoming.version or (not current.deleted and self.mutant == "marker-needs-tombstone"):
                 return site._replace(
@@ -164,7 +171,7 @@ class Model:
                         else list(self.apply_request(site, site_id, request))
                     )
                     if site.locked:  # The holder's write. The queued blind writes lose to it.
-                        kept = tuple(entry for entry in site.queue if entry.kind in ("write", "purge"))
+                        kept = tuple(entry for entry in site.queue if entry.kind in STREAM_KINDS)
                         outcomes += self.apply_request(site._replace(locked=False, queue=kept), site_id, request)
                     yield from ((outcome, spend_budget(budget, kind)) for outcome in outcomes)
 
@@ -182,8 +189,15 @@ class Model:
         if budget.imports and not document.deleted:
             imported = document._replace(expiry=NEVER) if self.mutant == "import-clears-expiry" else document
             yield store_document(site, imported), spend_budget(budget, "imports")
-        if not document.deleted and document.expiry == DISTANT and self.mutant == "expiry-trusts-one-site":
-            yield self.expire_document(site, site_id), budget
+        if not document.deleted and document.expiry == DISTANT:
+            expired = self.expire_document(site, site_id)
+            # Both sites agree on a wrong time, which may be corrected before the other site's step.
+            marker = () if self.mutant == "no-expiry-marker" else (Entry("expiry", document),)
+            expired = expired._replace(backlog=(*site.backlog, *marker))
+            if self.mutant == "expiry-trusts-one-site":
+                yield expired, budget
+            early_versions = site.early_versions | {document.version}
+            yield expired._replace(early_versions=early_versions), budget
         may_purge = document.version[1] != site_id or (self.mutant == "both-sites-purge" and document.expiry)
         if budget.purges and document.deleted and document.version != NO_VERSION and may_purge:
             purged = remove_document(site)._replace(backlog=(*site.backlog, Entry("purge", document)))
@@ -194,7 +208,7 @@ class Model:
             yield site._replace(locked=False), peer
         elif site.queue:
             head, rest = site.queue[0], site._replace(queue=site.queue[1:])
-            if head.kind in ("write", "purge"):
+            if head.kind in STREAM_KINDS:
                 yield self.resolve_entry(rest, site_id, head), peer
             else:
                 yield from ((outcome, peer) for outcome in self.apply_request(rest, site_id, head))
@@ -219,14 +233,20 @@ class Model:
             and incoming.version[1] == site_id
             and not self.is_same_write(incoming, current)
         )
-        return store_document(site, incoming) if incoming.version > current.version or is_reissued else site
+        is_expired_copy = (
+            incoming.deleted and self.is_same_write(incoming, current) and self.mutant != "merge-keeps-unexpired-copy"
+        )
+        is_stored = incoming.version > current.version or is_reissued or is_expired_copy
+        return store_document(site, incoming) if is_stored else site
 
     def restore_site(self, backup: Site, lost: Site, intact: Site) -> tuple[Site, Site]:
         """Restores site 0, replays its backlog, and merges. Its clients may see what the backup holds."""
         for entry in backup.backlog:
             if entry.kind == "write" and entry.document.version == intact.document.version:
                 require(self.is_same_write(entry.document, intact.document), "a replay creates no conflict record")
-        restored = backup._replace(backlog=(), writes=lost.writes, verdicts=lost.verdicts)
+        restored = backup._replace(
+            backlog=(), writes=lost.writes, verdicts=lost.verdicts, early_versions=lost.early_versions
+        )
         if intact.document == ABSENT:
             return restored._replace(document=ABSENT, purge_floor=intact.purge_floor, is_live_in_feed=False), intact
         merged = self.merge_document(restored, 0, intact.document)
@@ -240,7 +260,7 @@ class Model:
             require({write.version for write in site.writes} <= peer.verdicts, "each write has a verdict")
             require(site.is_live_in_feed != site.document.deleted, "the feed reports each expiry")
         newest = max(sites[0].writes | sites[1].writes, default=ABSENT)
-        if newest.deleted or newest.expiry == DUE:
+        if newest.deleted or newest.expiry == DUE or any(newest.version in site.early_versions for site in sites):
             require(sites[0].document.deleted, "no older write outlives an expired one")
         else:
             require(sites[0].document.version == newest.version, "an expiry beats no write")
@@ -277,7 +297,8 @@ SCENARIOS = {
     "delete": Budget(put=2, delete=1, imports=1, purges=1),
     "locks": Budget(put=1, touch=1, lock=2, purges=1),
     "restore": Budget(put=2, purges=1, restores=1),
-    "clocks": Budget(put=2, wrong_clocks=1),
+    "clocks": Budget(put=2, purges=1, wrong_clocks=1),
+    "clocks-restore": Budget(put=1, lock=1, restores=1, wrong_clocks=1),
 }
 MUTANTS = {
     "expiry-is-a-delete": "purge",
@@ -293,6 +314,9 @@ MUTANTS = {
     "merge-compares-states": "restore",
     "tombstone-drops-expiry": "restore",
     "expiry-trusts-one-site": "clocks",
+    "no-expiry-marker": "clocks",
+    "expiry-marker-ignores-version": "clocks",
+    "merge-keeps-unexpired-copy": "clocks-restore",
 }
 
 if __name__ == "__main__":

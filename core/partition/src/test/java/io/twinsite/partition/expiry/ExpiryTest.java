@@ -280,6 +280,16 @@ class ExpiryTest {
     }
 
     @Test
+    void suppliesNoRepairCopyFromTombstone() {
+        var records = west.getPartition().getRecords();
+        assertThat(toText(records.readContentCopy(KEY, written.version(), true))).isEqualTo("{}");
+
+        west.runFor(LIFETIME.plus(SWEEP_TIME));
+
+        assertThat(records.readContentCopy(KEY, written.version(), true)).isNull();
+    }
+
+    @Test
     void refusesInvalidExpiry() {
         var tooLate = createPut(KEY, "b").withExpiry(Expiry.ofTime(Expiry.MAX_MILLIS + 1));
         var imported = createImport(KEY, null, Condition.EXISTS).withExpiry(EXPIRY);
