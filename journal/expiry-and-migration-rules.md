@@ -23,8 +23,10 @@ identifies its content, and would have replaced a damaged body with the other si
 
 For wrong clocks we also considered hiding a document by the partition's hybrid clock, and making the tombstone only once
 both sites' times have passed. A correction would then bring the document back. That needs a third state in every condition,
-lock and queue, and a queue that forms for a hidden document makes it visible again. The chosen rule costs lateness instead:
-a site whose machines all reboot while the link is down expires documents late by its downtime, until it hears the other site.
+lock and queue, and a queue that forms for a hidden document makes it visible again. The chosen rule costs lateness instead.
+In the first trial with the SDKs, a site that restarted while the link was down showed expired documents until the link
+returned, because its downtime counted as a step. A node that has not heard the other site therefore lets *requests* assume up
+to one hour of downtime. The sweep does not, so a wrong clock can cost only a requested document, and only its last hour.
 
 Downtime counts as a forward step, so for 7 to 14 days after a reboot of a whole site each of its expiries sends a marker of
 about 50 bytes. What remains: a cluster that was *created* with both sites' clocks ahead sends none.

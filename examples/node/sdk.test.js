@@ -188,8 +188,6 @@ describe("Node.js SDK", () => {
     const { key, cas } = await createDocument();
     const namedCollection = cluster.bucket("shipments").collection("other");
 
-    await assert.rejects(collection.upsert(key, {}, { expiry: 60 }), couchbase.UnsupportedOperationError);
-    await assert.rejects(collection.touch(key, 60), couchbase.UnsupportedOperationError);
     await assert.rejects(collection.binary().append(key, "x"), couchbase.UnsupportedOperationError);
     await assert.rejects(
       collection.mutateIn(key, [MutateInSpec.increment("scans", 1, ATTRIBUTE)]),

@@ -69,10 +69,6 @@ const probeRefusedFeatures = async (recorder, sdk) => {
   const { collection } = sdk;
   const { cas } = await sdk.executeRequest({ kind: "put", key, value: "1" });
   const calls = {
-    expiry: () => collection.upsert(key, { value: "2" }, { expiry: 60 }),
-    preserveExpiry: () => collection.upsert(key, { value: "2" }, { preserveExpiry: true }),
-    touch: () => collection.touch(key, 60),
-    getAndTouch: () => collection.getAndTouch(key, 60),
     prepend: () => collection.binary().prepend(key, "2"),
     append: () => collection.binary().append(key, "2"),
   };

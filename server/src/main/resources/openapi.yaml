@@ -27,6 +27,7 @@ paths:
           headers:
             ETag: { description: "The quoted CAS; 2^64 - 1 while locked.", schema: { type: string } }
             Document-Flags: { schema: { type: integer } }
+            Document-Expires-At: { description: An RFC 3339 time; absent if the document does not expire., schema: { type: string } }
           content: { "*/*": {} }
         default: { $ref: "#/components/responses/Problem" }
     put:
@@ -38,6 +39,7 @@ paths:
         - { name: If-None-Match, in: header, description: Requires an absent document., schema: { const: "*" } }
         - $ref: "#/components/parameters/LockToken"
         - $ref: "#/components/parameters/Prefer"
+        - $ref: "#/components/parameters/Expiry"
         - name: Document-Flags
           in: header
           description: The KV protocol's flags. By default they follow Content-Type.
@@ -52,6 +54,23 @@ paths:
       summary: Delete an existing document
       x-permission: write
       parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/LockToken"
+        - $ref: "#/components/parameters/Prefer"
+      responses:
+        "200": { $ref: "#/components/responses/Written" }
+        "202": { $ref: "#/components/responses/Queued" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/documents/{key}/touch:
+    post:
+      operationId: touchDocument
+      summary: Change only the expiry time of a document; the parameter is required
+      x-permission: write
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Collection"
+        - $ref: "#/components/parameters/Expiry"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/LockToken"
         - $ref: "#/components/parameters/Prefer"
@@ -803,6 +822,11 @@ components:
       in: header
       description: Makes this the lock holder's write, which releases the lock.
       schema: { $ref: "#/components/schemas/Decimal" }
+    Expiry:
+      name: expiry
+      in: query
+      description: A duration such as 30m, an RFC 3339 time, never or preserve. A put without it removes the expiry time.
+      schema: { type: string }
     Prefer:
       name: Prefer
       in: header
@@ -1047,6 +1071,7 @@ components:
         cas: { $ref: "#/components/schemas/Decimal" }
         deleted: { type: boolean }
         locked: { type: boolean }
+        expires_at: { type: string, description: An RFC 3339 time. A tombstone has one if its document expired. }
         attributes: { type: object }
     NodeStatus:
       type: object

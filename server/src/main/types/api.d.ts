@@ -11,6 +11,7 @@ interface RecordedWrite {
   deleted?: boolean | null;
   body_base64?: string | null;
   flags?: number | null;
+  expires_at?: string;
   attributes?: Record<string, unknown> | null;
 }
 
@@ -30,6 +31,7 @@ interface Metadata {
   cas: string;
   deleted: boolean;
   locked: boolean;
+  expires_at?: string;
   attributes: Record<string, unknown>;
 }
 

@@ -13,6 +13,7 @@ interface Content {
   deleted: boolean;
   body: Uint8Array<ArrayBuffer>;
   flags: number;
+  expires_at?: string | undefined;
   attributes: Record<string, unknown>;
 }
 

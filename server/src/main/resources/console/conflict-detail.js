@@ -19,12 +19,12 @@ const REASON_DESCRIPTIONS = {
  * @param {RecordedWrite} write
  * @returns {Content | null}
  */
-function decodeContent({ deleted, body_base64, flags, attributes }) {
+function decodeContent({ deleted, body_base64, flags, expires_at, attributes }) {
   if (deleted) {
     return DELETED_CONTENT;
   }
   return typeof body_base64 === "string" && typeof flags === "number" && attributes
-    ? { deleted: false, body: decodeBase64(body_base64), flags, attributes }
+    ? { deleted: false, body: decodeBase64(body_base64), flags, expires_at, attributes }
     : null;
 }
 

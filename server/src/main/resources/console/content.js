@@ -77,6 +77,11 @@ function iterateFlagLines({ deleted, flags }) {
 }
 
 /** @param {Content} content */
+function iterateExpiryLines({ expires_at }) {
+  return (expires_at === undefined ? [] : [expires_at]).values();
+}
+
+/** @param {Content} content */
 function iterateAttributeLines({ attributes }) {
   return iterateJsonLines(Object.keys(attributes).length === 0 ? "" : JSON.stringify(attributes));
 }
@@ -107,6 +112,7 @@ function diffBodies(oldBody, newBody) {
 export function createComparison(oldContent, newContent) {
   const parts = Object.entries({
     Flags: diffLines(iterateFlagLines(oldContent), iterateFlagLines(newContent)),
+    Expiry: diffLines(iterateExpiryLines(oldContent), iterateExpiryLines(newContent)),
     Attributes: diffLines(iterateAttributeLines(oldContent), iterateAttributeLines(newContent)),
     Body: diffBodies(oldContent.body, newContent.body),
   });
@@ -130,6 +136,7 @@ export function createComparison(oldContent, newContent) {
 export function createPreview(content) {
   const parts = {
     Flags: iterateFlagLines(content),
+    Expiry: iterateExpiryLines(content),
     Attributes: iterateAttributeLines(content),
     Body: splitBodies([content.body])[0],
   };

@@ -40,5 +40,5 @@ export async function fetchCurrentDocument(documentId, signal) {
   }
   const attributes = createOrderedObject(Object.entries(metadata.attributes).filter(([name]) => !name.startsWith("_")));
   const flags = Number(response.headers.get("Document-Flags"));
-  return { metadata, content: { deleted: false, body, flags, attributes } };
+  return { metadata, content: { deleted: false, body, flags, expires_at: metadata.expires_at, attributes } };
 }

@@ -29,6 +29,9 @@ function formatState({ metadata }) {
   if (metadata === null) {
     return "absent";
   }
+  if (metadata.expires_at !== undefined) {
+    return `${metadata.deleted ? "expired at" : "present until"} ${metadata.expires_at}`;
+  }
   return metadata.deleted ? "deleted" : "present";
 }
 

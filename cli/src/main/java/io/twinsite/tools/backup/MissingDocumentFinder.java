@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Detects that a site was emptied or went backward since its last backup, and has not been restored. Within one history,
- * a document disappears only through a delete, so only the partitions whose history has changed are compared.
+ * a document disappears only through a delete or its expiry, so only the partitions whose history has changed are compared.
  */
 record MissingDocumentFinder(BackupDirectory directory, SiteScanner scanner, String site) {
     /** Returns null if no document is missing. */
@@ -66,7 +66,8 @@ record MissingDocumentFinder(BackupDirectory directory, SiteScanner scanner, Str
         var join = new ScanJoin(scan);
         var keys = new AtomicReference<>(KeySample.EMPTY);
         reader.readDocuments(partition, document -> {
-            if (join.advanceScan(document.scanKey()) == null && !scan.isLost(document.getKey())) {
+            boolean isExpired = requireNonNull(document.content()).expiresBy(System.currentTimeMillis());
+            if (join.advanceScan(document.scanKey()) == null && !isExpired && !scan.isLost(document.getKey())) {
                 keys.updateAndGet(sample -> sample.withKey(document.getKey()));
             }
             scanner.countDocument();

@@ -23,6 +23,7 @@ final class PartitionRestore {
     private RestoreReport.KeySample skipped = RestoreReport.KeySample.EMPTY;
     private RestoreReport.KeySample oversized = RestoreReport.KeySample.EMPTY;
     private long identicalCount;
+    private long expiredCount;
 
     /** A document whose change sequence exceeds {@code planSequence} is skipped, because no plan has announced it. */
     PartitionRestore(PartitionScan scan, long planSequence, BiConsumer<ContentWrite, Consumer<WriteOutcome>> writer) {
@@ -34,6 +35,11 @@ final class PartitionRestore {
 
     /** Calls must be in scan order. */
     void restoreDocument(ScanKey scanKey, Content content) {
+        // Writing it would remove a document that has been touched or created again since.
+        if (content.expiresBy(System.currentTimeMillis())) {
+            expiredCount++;
+            return;
+        }
         Key key = scanKey.key();
         ScannedDocument current = join.advanceScan(scanKey);
         if (current != null && content.equals(current.content())) {
@@ -55,7 +61,8 @@ final class PartitionRestore {
     }
 
     RestoreReport getReport() {
-        return new RestoreReport(created, replaced, skipped, oversized, identicalCount, join.getExtraCount());
+        return new RestoreReport(
+                created, replaced, skipped, oversized, identicalCount, expiredCount, join.getExtraCount());
     }
 
     // Only a write without attributes or a condition succeeds without reading the lost document.

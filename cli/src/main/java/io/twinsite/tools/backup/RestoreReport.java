@@ -8,9 +8,10 @@ import java.util.stream.Stream;
  * What a restore would do, or has done.
  *
  * @param created documents that are absent or deleted at the site
- * @param replaced documents whose body, flags or user attributes differ at the site, or that are lost there
+ * @param replaced documents whose body, flags, user attributes or expiry time differ at the site, or that are lost there
  * @param skipped differing documents that changed after the plan, and were left as they are
  * @param oversized documents whose attributes exceed the limit together with the site's local ones, and were left too
+ * @param expiredCount documents of the backup that have expired since; a restore ignores them
  * @param extraCount documents that only the site holds; a restore keeps them
  */
 public record RestoreReport(
@@ -19,9 +20,10 @@ public record RestoreReport(
         KeySample skipped,
         KeySample oversized,
         long identicalCount,
+        long expiredCount,
         long extraCount) {
     public static final RestoreReport EMPTY =
-            new RestoreReport(KeySample.EMPTY, KeySample.EMPTY, KeySample.EMPTY, KeySample.EMPTY, 0, 0);
+            new RestoreReport(KeySample.EMPTY, KeySample.EMPTY, KeySample.EMPTY, KeySample.EMPTY, 0, 0, 0);
 
     /** A number of documents, and the keys of a few. */
     public record KeySample(long count, List<String> firstKeys) {
@@ -51,6 +53,7 @@ public record RestoreReport(
                 skipped.withSample(other.skipped),
                 oversized.withSample(other.oversized),
                 identicalCount + other.identicalCount,
+                expiredCount + other.expiredCount,
                 extraCount + other.extraCount);
     }
 }

@@ -25,8 +25,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "document", description = "Read, write, delete or explain one document.")
+@Command(name = "document", description = "Read, write, touch, delete or explain one document.")
 final class DocumentCommand {
+    private static final String EXPIRY_DESCRIPTION = "A duration such as 30m, an RFC 3339 time, never or preserve.";
+
     /** The JSON output of {@code get}; {@code body} is null unless the bytes are valid UTF-8. */
     record DocumentJson(String key, String cas, @Nullable String body, byte[] bodyBase64) {
         static DocumentJson of(String key, HttpResponse<byte[]> response) {
@@ -81,6 +83,8 @@ final class DocumentCommand {
             @Option(names = "--file", paramLabel = "FILE", description = "Read the body from this file.") @Nullable
                     Path file,
             @Option(names = "--if-absent", description = "Write only if the document does not exist.") boolean ifAbsent,
+            @Option(names = "--expiry", paramLabel = "EXPIRY", description = EXPIRY_DESCRIPTION) @Nullable
+                    String expiry,
             @Mixin CasOptions cas,
             @Mixin SiteOptions site,
             @Mixin OutputOptions output)
@@ -90,10 +94,24 @@ final class DocumentCommand {
         }
         var request = key.createRequest("PUT", ApiPaths.DOCUMENT)
                 .setBody(body == null ? readBody(file) : body.getBytes(UTF_8));
+        if (expiry != null) {
+            request.setParameter("expiry", expiry);
+        }
         if (ifAbsent) {
             request.setHeader("If-None-Match", "*");
         }
         sendWrite(cas.addCondition(request), "Saved " + key, site, output);
+    }
+
+    @Command(name = "touch", description = "Change only a document's expiry time.")
+    void touchDocument(
+            @Mixin KeyOptions key,
+            @Parameters(index = "1", paramLabel = "EXPIRY", description = EXPIRY_DESCRIPTION) String expiry,
+            @Mixin CasOptions cas,
+            @Mixin SiteOptions site,
+            @Mixin OutputOptions output) {
+        var request = key.createRequest("POST", ApiPaths.TOUCH).setParameter("expiry", expiry);
+        sendWrite(cas.addCondition(request), "Touched " + key, site, output);
     }
 
     @Command(name = "delete", description = "Delete a document.")

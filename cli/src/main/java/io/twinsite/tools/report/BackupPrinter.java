@@ -50,7 +50,7 @@ public final class BackupPrinter {
     }
 
     public static String formatPlan(RestoreReport plan) {
-        return String.join(
+        String text = String.join(
                 "\n",
                 "  create  %s absent or deleted documents%s"
                         .formatted(formatCount(plan.created().count()), formatKeys(plan.created())),
@@ -58,6 +58,11 @@ public final class BackupPrinter {
                         .formatted(formatCount(plan.replaced().count()), formatKeys(plan.replaced())),
                 "  keep    %s identical documents, and %s that the backup lacks"
                         .formatted(formatCount(plan.identicalCount()), formatCount(plan.extraCount())));
+        return plan.expiredCount() == 0
+                ? text
+                : text
+                        + "\n  ignore  %s documents that have expired since the backup"
+                                .formatted(formatCount(plan.expiredCount()));
     }
 
     /** Returns a colon and the sample's keys, or nothing if it is empty. */

@@ -43,6 +43,9 @@ public final class DocumentPrinter {
             printField("state", "no document");
         } else {
             printField("state", metadata.deleted() ? "deleted" : "present");
+            if (metadata.expiresAt() != null) {
+                printField(metadata.deleted() ? "expired at" : "expires at", metadata.expiresAt());
+            }
             printField("version", Versions.formatVersion(metadata.version()));
             printField("vector", Versions.formatVector(metadata.vector()));
             printField("cas", metadata.locked() ? "hidden while locked" : metadata.cas());

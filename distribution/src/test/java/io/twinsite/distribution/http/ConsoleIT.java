@@ -105,6 +105,27 @@ class ConsoleIT {
     }
 
     @Test
+    void findsDifferenceInExpiryOfIdenticalBodies() {
+        String time = "2060-01-01T00:00:00Z";
+        CLUSTER.getLink().cutLink();
+        CLUSTER.putDocument("east", "expiring", "{}");
+        sendWrite(
+                "west",
+                ApiRequest.put(ApiPaths.DOCUMENT, "expiring")
+                        .setParameter("expiry", time)
+                        .setBody("{}"));
+        CLUSTER.getLink().healLink();
+        CLUSTER.assertSitesIdentical();
+
+        openConsole("#conflicts?id=" + getConflictId("expiring"));
+
+        browser.waitForTexts(".comparison-summary", "The versions differ in expiry.");
+        assertThat(browser.readTexts(".diff ins")).containsExactly(time);
+        browser.findElement(By.cssSelector(".properties a")).click();
+        browser.waitForSubstring(".site-table", "present until " + time);
+    }
+
+    @Test
     void findsDifferencesInFlagsAndAttributesOfIdenticalBodies() {
         CLUSTER.getLink().cutLink();
         putSealedDocument("east", "1", "9007199254740992");

@@ -158,6 +158,7 @@ class DocumentApiIT {
                         Long.toString(delete.cas()),
                         true,
                         false,
+                        null,
                         Map.of()));
     }
 

@@ -114,9 +114,6 @@ class JavaSdkIT {
         var user = CLUSTER.getLocalCluster().getCredentials().getUser(Role.APPLICATION);
         var bucket = SDK.getConnection("east", user).bucket(ClusterFile.DEFAULT_BUCKET);
 
-        assertThatThrownBy(() -> east.upsert(key, 0, upsertOptions().expiry(Duration.ofHours(1))))
-                .hasMessageContaining("does not support expiry");
-        assertThatThrownBy(() -> east.touch(key, Duration.ofHours(1))).hasMessageContaining("Twinsite supports get");
         assertThatThrownBy(() -> east.binary().append(key, new byte[1])).hasMessageContaining("Twinsite supports get");
         assertThatThrownBy(() -> east.getAndLock(key, LOCK_DURATION.plusSeconds(1)))
                 .hasMessageContaining("lock_millis=30000");

@@ -7,6 +7,9 @@ public final class ApiHeaders {
     /** The KV protocol's 32 flag bits as an unsigned decimal. */
     public static final String DOCUMENT_FLAGS = "Document-Flags";
 
+    /** The expiry time of a document that has one, in RFC 3339 form. */
+    public static final String EXPIRES_AT = "Document-Expires-At";
+
     /** With {@code true}, a node that does not lead the partition refuses a content write instead of forwarding it. */
     public static final String LEADER_ONLY = "Leader-Only";
 

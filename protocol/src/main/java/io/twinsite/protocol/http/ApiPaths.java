@@ -19,6 +19,9 @@ public final class ApiPaths {
     /** GET returns a {@link MetadataJson}, for a tombstone too. */
     public static final String METADATA = DOCUMENT + "/metadata";
 
+    /** POST {@code ?expiry=} changes only the expiry time. */
+    public static final String TOUCH = DOCUMENT + "/touch";
+
     /** GET {@code ?timestamp=&wait=} returns a {@link VerdictResult}. */
     public static final String VERDICT = DOCUMENT + "/verdict";
 

@@ -23,6 +23,10 @@ public final class KvFeature {
 
     /** Each document's key starts with the ID of its collection, in unsigned LEB128. The default collection's is 0. */
     public static final int COLLECTIONS = 0x12;
+
+    /** A write may have a framing item that keeps the expiry time. */
+    public static final int PRESERVE_EXPIRY = 0x14;
+
     /** Without it, the Java SDK refuses to send a virtual attribute that it does not know. */
     public static final int VIRTUAL_ATTRIBUTES = 0x15;
 

@@ -5,7 +5,7 @@ public final class KvOpcode {
     /** Response extras: flags (4 bytes). */
     public static final int GET = 0x00;
 
-    /** Request extras, as for {@link #INSERT} and {@link #REPLACE}: flags (4 bytes), expiry (4 bytes, zero). */
+    /** Request extras, as for {@link #INSERT} and {@link #REPLACE}: flags (4 bytes), expiry (4 bytes: 0, a duration of up to 30 days in seconds, or epoch seconds). */
     public static final int UPSERT = 0x01;
 
     public static final int INSERT = 0x02;
@@ -13,13 +13,19 @@ public final class KvOpcode {
     public static final int REMOVE = 0x04;
 
     /**
-     * Request extras, as for {@link #DECREMENT}: delta (8 bytes), initial value (8), expiry (4; zero, or all ones if the
+     * Request extras, as for {@link #DECREMENT}: delta (8 bytes), initial value (8), expiry of a new document (4; all ones if the
      * document must exist). The response's value is the new number (8 bytes).
      */
     public static final int INCREMENT = 0x05;
 
     public static final int DECREMENT = 0x06;
     public static final int NOOP = 0x0a;
+
+    /** Request extras: expiry (4 bytes). */
+    public static final int TOUCH = 0x1c;
+
+    /** The request is that of {@link #TOUCH}, and the response that of {@link #GET}. */
+    public static final int GET_AND_TOUCH = 0x1d;
 
     /** The values of the request and the response are lists of 2-byte {@link KvFeature} codes. */
     public static final int HELLO = 0x1f;

@@ -8,8 +8,6 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.partition.api.Condition;
-import io.twinsite.partition.api.Request;
-import io.twinsite.partition.api.Update;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.scan.PartitionPage;
@@ -40,8 +38,7 @@ final class ContentRoutes {
         Key key = request.parameters().getKey();
         Content content = decodeContent(request.body());
         Condition condition = DocumentHeaders.findCondition(request).orElse(Condition.NONE);
-        Update update = ContentWrites.createReplacement(content);
-        var write = new Request.Write(key, update, condition);
+        var write = ContentWrites.createWrite(key, content, condition);
         String leaderOnly = request.findHeader(ApiHeaders.LEADER_ONLY).orElse("false");
         return switch (leaderOnly) {
             case "false" -> StoreResponses.executeWrite(documents, request, write, true);

@@ -6,15 +6,14 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Expiry;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
-import io.twinsite.protocol.http.ExpiryTimes;
-import io.twinsite.server.http.ApiException;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the write that replaces a document's body, flags and user attributes at once. */
+/** Builds the write that replaces a document's body, flags, user attributes and expiry time at once. */
 final class ContentWrites {
 
     private ContentWrites() {}
@@ -26,17 +25,13 @@ final class ContentWrites {
                 : Condition.ofCas(current.document().metadata().cas());
     }
 
-    /** Returns a write of {@code content} that requires the document to be still {@code current}. */
-    static Request.Write createWrite(Key key, Content content, Response.@Nullable Found current) {
-        return new Request.Write(key, createReplacement(content), getUnchangedCondition(current));
+    static Request.Write createWrite(Key key, Content content, Condition condition) {
+        return new Request.Write(key, createReplacement(content), condition)
+                .withExpiry(Expiry.ofTime(content.expiryMillis()));
     }
 
     /** Returns an update that needs no condition. */
-    static Update createReplacement(Content content) {
-        if (content.hasExpiry()) {
-            throw ApiException.ofInvalidRequest(
-                    "expiry is not supported: expires_at=" + ExpiryTimes.formatTime(content));
-        }
+    private static Update createReplacement(Content content) {
         if (content.userAttributes().equals(Attributes.EMPTY)) {
             return new Update.Put(content.flags(), content.body());
         }

@@ -10,11 +10,13 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.partition.api.AttributeEdit;
 import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Expiry;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ExpiryTimes;
 import io.twinsite.protocol.http.LockResult;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.server.gateway.DocumentGateway;
@@ -45,9 +47,20 @@ final class DocumentRoutes {
     List<Route> getRoutes() {
         return Stream.of(
                         new Route(HttpMethod.GET, ApiPaths.DOCUMENT, Permission.READ, this::getDocument),
-                        new Route(HttpMethod.PUT, ApiPaths.DOCUMENT, Permission.WRITE, this::putDocument)
+                        new Route(
+                                        HttpMethod.PUT,
+                                        ApiPaths.DOCUMENT,
+                                        Permission.WRITE,
+                                        this::putDocument,
+                                        ExpiryParameter.NAME)
                                 .withMaxBodyBytes(Limits.MAX_BODY_BYTES),
                         new Route(HttpMethod.DELETE, ApiPaths.DOCUMENT, Permission.WRITE, this::deleteDocument),
+                        new Route(
+                                HttpMethod.POST,
+                                ApiPaths.TOUCH,
+                                Permission.WRITE,
+                                this::touchDocument,
+                                ExpiryParameter.NAME),
                         new Route(HttpMethod.GET, ApiPaths.METADATA, Permission.READ, this::getMetadata),
                         new Route(HttpMethod.POST, ApiPaths.LOCK, Permission.WRITE, this::lockDocument, "ttl"),
                         new Route(HttpMethod.DELETE, ApiPaths.LOCK, Permission.WRITE, this::unlockDocument),
@@ -82,9 +95,11 @@ final class DocumentRoutes {
                     ProblemCode.PRECONDITION_FAILED, "If-Match differs from the document's ETag: ETag=" + entityTag);
         }
         Content content = found.document().content();
-        return ApiResponse.ofBytes(DocumentHeaders.getContentType(content.flags()), content.body())
+        var documentResponse = ApiResponse.ofBytes(DocumentHeaders.getContentType(content.flags()), content.body())
                 .setHeader(HttpHeaderNames.ETAG, entityTag)
                 .setHeader(ApiHeaders.DOCUMENT_FLAGS, Integer.toUnsignedString(content.flags()));
+        String expiresAt = ExpiryTimes.formatTime(content);
+        return expiresAt == null ? documentResponse : documentResponse.setHeader(ApiHeaders.EXPIRES_AT, expiresAt);
     }
 
     private ApiResponse getMetadata(ApiRequest request) {
@@ -98,6 +113,12 @@ final class DocumentRoutes {
 
     private ApiResponse putDocument(ApiRequest request) {
         return executeWrite(request, new Update.Put(DocumentHeaders.getFlags(request), request.body()), Condition.NONE);
+    }
+
+    private ApiResponse touchDocument(ApiRequest request) {
+        requireNoAbsenceCondition(request);
+        var _ = request.parameters().getValue(ExpiryParameter.NAME, Function.identity());
+        return executeWrite(request, new Update.Edit(List.of(), null), Condition.EXISTS);
     }
 
     private ApiResponse deleteDocument(ApiRequest request) {
@@ -164,7 +185,9 @@ final class DocumentRoutes {
         boolean replyWhenQueued = condition.isEmpty() && DocumentHeaders.prefersAsyncResponse(request);
         var write = new Request.Write(
                 request.parameters().getKey(), update, condition.orElse(defaultCondition), replyWhenQueued);
-        return StoreResponses.executeWrite(documents, request, write, condition.isPresent());
+        Optional<Expiry> expiry = request.parameters().findValue(ExpiryParameter.NAME, ExpiryParameter::parseExpiry);
+        return StoreResponses.executeWrite(
+                documents, request, expiry.map(write::withExpiry).orElse(write), condition.isPresent());
     }
 
     private static String getAttributePath(ApiRequest request) {

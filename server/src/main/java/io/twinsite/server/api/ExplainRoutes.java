@@ -117,10 +117,7 @@ final class ExplainRoutes {
             return "Neither site holds this key.";
         }
         String write = "the %s made at %s at %s"
-                .formatted(
-                        metadata.deleted() ? "delete" : "write",
-                        metadata.version().site(),
-                        newer.writtenAt());
+                .formatted(describeWrite(metadata), metadata.version().site(), newer.writtenAt());
         if (getVersion(older).equals(getVersion(newer))) {
             return "Both sites hold %s.".formatted(write);
         }
@@ -128,6 +125,13 @@ final class ExplainRoutes {
                 ? "where writes are queued behind a lock"
                 : "which holds an older version or none";
         return "The sites differ: %s is not applied at %s, %s.".formatted(write, older.site(), reason);
+    }
+
+    private static String describeWrite(MetadataJson metadata) {
+        if (!metadata.deleted()) {
+            return "write";
+        }
+        return metadata.expiresAt() == null ? "delete" : "expired write";
     }
 
     private static Version getVersion(SiteView view) {

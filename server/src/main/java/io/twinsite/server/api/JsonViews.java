@@ -34,6 +34,7 @@ public final class JsonViews {
                 Long.toUnsignedString(found.getVisibleCas()),
                 metadata.deleted(),
                 found.locked(),
+                ExpiryTimes.formatTime(found.document().content()),
                 ApiJson.toAttributeValues(found.document().content().userAttributes(), metadata.localAttributes()));
     }
 

@@ -16,6 +16,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictRestoreResult;
+import io.twinsite.protocol.http.ExpiryTimes;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.server.conflict.ConflictId;
@@ -74,6 +75,12 @@ final class RestoreRoutes {
                     "the record has no body to restore: body_state="
                             + conflict.bodyState().name().toLowerCase(Locale.ROOT));
         }
+        if (!conflict.loserDeleted() && conflict.loserContent().expiresBy(System.currentTimeMillis())) {
+            throw new ApiException(
+                    ProblemCode.INVALID_STATE,
+                    "the loser has expired, so restoring it would remove the document: expires_at="
+                            + ExpiryTimes.formatTime(conflict.loserContent()));
+        }
         Response.Found current = documents.inspectKey(localSite, id.key()).found();
         if (current != null && current.locked()) {
             throw new ApiException(ProblemCode.LOCKED, "document is locked: key=" + conflict.key());
@@ -89,7 +96,7 @@ final class RestoreRoutes {
         }
         var write = conflict.loserDeleted()
                 ? new Request.Write(id.key(), new Update.Delete(), condition)
-                : ContentWrites.createWrite(id.key(), conflict.loserContent(), current);
+                : ContentWrites.createWrite(id.key(), conflict.loserContent(), condition);
         WinnerContent content = readReplacedContent(id.key(), metadata);
         var replaced = current == null ? null : JsonViews.toWinnerJson(metadata.version(), metadata.vector(), content);
         boolean isInLog =

@@ -28,10 +28,12 @@ final class LocalBatch {
         if (request instanceof Request.Write write
                 && write.update() instanceof Update.Put(int flags, byte[] body)
                 && !write.replyWhenQueued()
-                && write.hasDefaultExpiry()
+                && !write.expiry().preserving()
                 && body.length <= SmallWrite.MAX_VALUE_BYTES) {
             batch.getValues().writeRaw(body, 0, body.length);
-            batch.addSmallWrite(write.key(), callback).setPut(write.condition(), flags, body.length);
+            SmallWrite smallWrite = batch.addSmallWrite(write.key(), callback);
+            smallWrite.setPut(write.condition(), flags, body.length);
+            smallWrite.setExpiry(write.expiry());
         } else {
             batch.addRequest(request, callback);
         }

@@ -34,7 +34,7 @@ final class ErrorMap {
                         KvStatus.INVALID,
                         "EINVAL",
                         "invalid-input",
-                        "Invalid argument. Limits: key_bytes=%d, lock_millis=%d"
+                        "Invalid argument. Limits: key_bytes=%d, lock_millis=%d. An import sets no expiry, and an expiry needs both sites upgraded"
                                 .formatted(Limits.MAX_KEY_BYTES, Limits.MAX_LOCK_MILLIS)),
                 describeStatus(
                         KvStatus.BODY_NOT_NUMBER,
@@ -47,12 +47,12 @@ final class ErrorMap {
                         KvStatus.UNKNOWN_COMMAND,
                         "UNKNOWN_COMMAND",
                         "support",
-                        "Twinsite supports get, exists, upsert, insert, replace, remove, increment, decrement, getAndLock, unlock, lookupIn and mutateIn"),
+                        "Twinsite supports get, exists, upsert, insert, replace, remove, increment, decrement, touch, getAndTouch, getAndLock, unlock, lookupIn and mutateIn"),
                 describeStatus(
                         KvStatus.NOT_SUPPORTED,
                         "NOT_SUPPORTED",
                         "support",
-                        "Twinsite does not support expiry (TTL), array and counter operations on attributes, or most virtual attributes"),
+                        "Twinsite does not support array and counter operations on attributes, or most virtual attributes"),
                 describeStatus(
                         KvStatus.DATA_LOST,
                         "DATA_LOST",

@@ -31,6 +31,7 @@ final class KvSession {
             KvFeature.FRAMED_REQUESTS,
             KvFeature.SYNCHRONOUS_REPLICATION,
             KvFeature.COLLECTIONS,
+            KvFeature.PRESERVE_EXPIRY,
             KvFeature.VIRTUAL_ATTRIBUTES,
             KvFeature.KNOWN_REVISION,
             KvFeature.REVISION_PUSH,

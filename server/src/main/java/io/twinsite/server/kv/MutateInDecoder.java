@@ -25,8 +25,14 @@ final class MutateInDecoder {
 
     private MutateInDecoder() {}
 
-    static Request decodeMutation(KvFrame frame, Key key, Principal principal) {
-        Condition storeCondition = decodeExtras(frame.extras());
+    static Request decodeMutation(KvFrame frame, Key key, Principal principal, boolean preservesExpiry) {
+        var extras = new ByteReader(frame.extras());
+        int expiry = frame.extras().length >= Integer.BYTES ? extras.readInt() : KvExpiry.NONE;
+        return decodeWrite(frame, key, principal, readStoreCondition(extras))
+                .withExpiry(KvExpiry.decodeExpiry(expiry, preservesExpiry));
+    }
+
+    private static Request.Write decodeWrite(KvFrame frame, Key key, Principal principal, Condition storeCondition) {
         Condition condition = RequestDecoder.selectCondition(frame.cas(), storeCondition);
         List<PathSpec> specs = PathSpec.decodeSpecs(KvOpcode.MUTATE_IN, frame.value());
         TransactionGuard.validateMutation(key, specs);
@@ -92,11 +98,7 @@ final class MutateInDecoder {
                 operation, spec.path(), spec.value(), mayCreateDocument || spec.hasFlag(PathSpec.FLAG_CREATE_PARENTS));
     }
 
-    private static Condition decodeExtras(byte[] encoded) {
-        var extras = new ByteReader(encoded);
-        if (encoded.length >= Integer.BYTES) {
-            RequestDecoder.requireNoExpiry(extras.readInt());
-        }
+    private static Condition readStoreCondition(ByteReader extras) {
         return switch (PathOptions.readDocumentFlags(
                 extras, PathOptions.UPSERT_DOCUMENT | PathOptions.INSERT_DOCUMENT)) {
             case 0 -> Condition.EXISTS;

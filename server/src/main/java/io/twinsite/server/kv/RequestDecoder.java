@@ -21,17 +21,11 @@ final class RequestDecoder {
     record Command(Request request, @Nullable PathLookup lookup) {}
 
     static final int PUT_EXTRAS_BYTES = 2 * Integer.BYTES;
-    static final int NO_EXPIRY = 0;
 
     private static final int DEFAULT_LOCK_SECONDS = 15;
 
     /** The expiry with which an increment or a decrement requires an existing document. */
     private static final int EXPIRY_WITHOUT_CREATION = 0xFFFF_FFFF;
-
-    // A framing item starts with its ID and its length, four bits each. Durability has a level and an optional timeout.
-    private static final int DURABILITY_ITEM = 0x11;
-    private static final int DURABILITY_WITH_TIMEOUT_ITEM = 0x13;
-    private static final int ITEM_LENGTH_MASK = 0x0f;
 
     private RequestDecoder() {}
 
@@ -45,26 +39,19 @@ final class RequestDecoder {
         if (permission != null) {
             requirePermission(principal, permission);
         }
-        validateOptions(frame);
+        validateDatatype(frame);
+        boolean preservesExpiry = FramingItems.parsePreservesExpiry(frame.framing(), writesBody(frame.opcode()));
         Key key = keyDecoder.decodeKey(frame.key());
         if (frame.opcode() == KvOpcode.LOOKUP_IN) {
             var lookup = PathLookup.decodeLookup(frame);
             return new Command(new Request.Get(key, lookup.includesBody()), lookup);
         }
-        return new Command(decodeRequest(frame, key, principal), null);
+        return new Command(decodeRequest(frame, key, principal, preservesExpiry), null);
     }
 
     static void requirePermission(Principal principal, Permission permission) {
         if (!principal.hasPermission(permission)) {
             throw new RefusedException(KvStatus.NO_ACCESS, principal.describeDenial(permission));
-        }
-    }
-
-    static void requireNoExpiry(int expiry) {
-        if (expiry != NO_EXPIRY) {
-            throw new RefusedException(
-                    KvStatus.NOT_SUPPORTED,
-                    "document expiry (TTL) is not supported: expiry=" + Integer.toUnsignedString(expiry));
         }
     }
 
@@ -74,19 +61,21 @@ final class RequestDecoder {
             case KvOpcode.MUTATE_IN -> Permission.IMPORT;
             case KvOpcode.UPSERT, KvOpcode.INSERT, KvOpcode.REPLACE, KvOpcode.REMOVE -> Permission.WRITE;
             case KvOpcode.INCREMENT, KvOpcode.DECREMENT, KvOpcode.GET_AND_LOCK, KvOpcode.UNLOCK -> Permission.WRITE;
+            case KvOpcode.TOUCH, KvOpcode.GET_AND_TOUCH -> Permission.WRITE;
             default -> null;
         };
     }
 
-    private static Request decodeRequest(KvFrame frame, Key key, Principal principal) {
+    private static Request decodeRequest(KvFrame frame, Key key, Principal principal, boolean preservesExpiry) {
         Condition putCondition = findPutCondition(frame.opcode());
         if (putCondition != null) {
-            return decodePut(frame, key, putCondition);
+            return decodePut(frame, key, putCondition, preservesExpiry);
         }
         return switch (frame.opcode()) {
-            case KvOpcode.MUTATE_IN -> MutateInDecoder.decodeMutation(frame, key, principal);
+            case KvOpcode.MUTATE_IN -> MutateInDecoder.decodeMutation(frame, key, principal, preservesExpiry);
             case KvOpcode.INCREMENT, KvOpcode.DECREMENT -> decodeIncrement(frame, key);
             case KvOpcode.GET_AND_LOCK -> decodeLock(frame, key);
+            case KvOpcode.TOUCH, KvOpcode.GET_AND_TOUCH -> decodeTouch(frame, key);
             case KvOpcode.GET -> {
                 requireOnlyExtras(frame, 0);
                 yield Request.Get.ofContent(key);
@@ -132,19 +121,20 @@ final class RequestDecoder {
         return datatype <= KvFrame.DATATYPE_JSON;
     }
 
-    // Every write is durable on a majority, which satisfies any requested durability level.
-    static boolean isFramingSupported(byte firstByte, int framingBytes) {
-        boolean isDurability = firstByte == DURABILITY_ITEM || firstByte == DURABILITY_WITH_TIMEOUT_ITEM;
-        return isDurability && framingBytes == 1 + (firstByte & ITEM_LENGTH_MASK);
+    private static boolean writesBody(int opcode) {
+        return findPutCondition(opcode) != null
+                || opcode == KvOpcode.MUTATE_IN
+                || opcode == KvOpcode.INCREMENT
+                || opcode == KvOpcode.DECREMENT;
     }
 
-    private static Request decodePut(KvFrame frame, Key key, Condition conditionWithoutCas) {
+    private static Request decodePut(KvFrame frame, Key key, Condition conditionWithoutCas, boolean preservesExpiry) {
         requireLength("extras_bytes", frame.extras(), PUT_EXTRAS_BYTES);
         var extras = new ByteReader(frame.extras());
         int flags = extras.readInt();
-        requireNoExpiry(extras.readInt());
         return new Request.Write(
-                key, new Update.Put(flags, frame.value()), selectCondition(frame.cas(), conditionWithoutCas));
+                        key, new Update.Put(flags, frame.value()), selectCondition(frame.cas(), conditionWithoutCas))
+                .withExpiry(KvExpiry.decodeExpiry(extras.readInt(), preservesExpiry));
     }
 
     private static Request decodeIncrement(KvFrame frame, Key key) {
@@ -156,8 +146,15 @@ final class RequestDecoder {
         if (expiry == EXPIRY_WITHOUT_CREATION) {
             return new Request.Write(key, increment, selectCondition(frame.cas(), Condition.EXISTS));
         }
-        requireNoExpiry(expiry);
-        return new Request.Write(key, increment, selectCondition(frame.cas(), Condition.NONE));
+        return new Request.Write(key, increment, selectCondition(frame.cas(), Condition.NONE))
+                .withExpiry(KvExpiry.decodeExpiry(expiry, /* isPreserving= */ true));
+    }
+
+    private static Request decodeTouch(KvFrame frame, Key key) {
+        requireOnlyExtras(frame, Integer.BYTES);
+        var expiry = KvExpiry.decodeExpiry(new ByteReader(frame.extras()).readInt(), /* isPreserving= */ false);
+        return Request.Write.ofTouch(key, expiry, /* returnsDocument= */ frame.opcode() == KvOpcode.GET_AND_TOUCH)
+                .withCondition(selectCondition(frame.cas(), Condition.EXISTS));
     }
 
     private static Request decodeLock(KvFrame frame, Key key) {
@@ -166,17 +163,10 @@ final class RequestDecoder {
         return new Request.Lock(key, SECONDS.toMillis(seconds == 0 ? DEFAULT_LOCK_SECONDS : seconds));
     }
 
-    private static void validateOptions(KvFrame frame) {
+    private static void validateDatatype(KvFrame frame) {
         if (!isDatatypeSupported(frame.datatype())) {
             throw new RefusedException(
                     KvStatus.NOT_SUPPORTED, "datatype must be raw or JSON: datatype=" + frame.datatype());
-        }
-        byte[] framing = frame.framing();
-        if (framing.length > 0 && !isFramingSupported(framing[0], framing.length)) {
-            throw new RefusedException(
-                    KvStatus.NOT_SUPPORTED,
-                    "framing may hold only a durability requirement: first_byte=0x%02x, framing_bytes=%d"
-                            .formatted(framing[0], framing.length));
         }
     }
 

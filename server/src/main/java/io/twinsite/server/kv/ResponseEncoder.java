@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 record ResponseEncoder(ReplyFactory reply, @Nullable PathLookup lookup, ResponseOptions options, boolean hasZeroToken) {
     private static final int METADATA_EXTRAS_BYTES = 21;
-    private static final int NO_EXPIRY = 0;
 
     /** {@link KvCall} encodes a {@link Response.Written}. */
     KvFrame encodeResponse(Response response) {
@@ -56,7 +55,7 @@ record ResponseEncoder(ReplyFactory reply, @Nullable PathLookup lookup, Response
                 return false;
             }
         }
-        return edit.body() == null;
+        return edit.body() == null && !edit.edits().isEmpty();
     }
 
     private KvFrame encodeCounted(Response.Counted counted) {
@@ -94,7 +93,7 @@ record ResponseEncoder(ReplyFactory reply, @Nullable PathLookup lookup, Response
             byte[] extras = ByteBuffer.allocate(METADATA_EXTRAS_BYTES)
                     .putInt(document.metadata().deleted() ? 1 : 0)
                     .putInt(document.content().flags())
-                    .putInt(NO_EXPIRY)
+                    .putInt((int) KvExpiry.getEpochSeconds(document.content()))
                     .putLong(document.metadata().changeSequence())
                     .put((byte) KvFrame.DATATYPE_RAW)
                     .array();

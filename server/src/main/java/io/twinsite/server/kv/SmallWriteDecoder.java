@@ -64,8 +64,7 @@ final class SmallWriteDecoder {
         int keyIndex = extrasIndex + header.extrasLength();
         if (!input.isReadable(frameBytes)
                 || (extrasIndex > framingIndex
-                        && !RequestDecoder.isFramingSupported(input.getByte(framingIndex), header.framingLength()))
-                || (!isImport && input.getInt(extrasIndex + Integer.BYTES) != RequestDecoder.NO_EXPIRY)) {
+                        && !FramingItems.isOnlyDurability(input.getByte(framingIndex), header.framingLength()))) {
             return false;
         }
         Key key = readKey(input, keyIndex, header.keyLength(), header.partitionOrStatus());
@@ -91,6 +90,8 @@ final class SmallWriteDecoder {
             write.setImport(condition, attributeName, !principal.hasPermission(Permission.WRITE), jsonBytes);
         } else {
             write.setPut(condition, input.getInt(extrasIndex), valueBytes);
+            write.setExpiry(
+                    KvExpiry.decodeExpiry(input.getInt(extrasIndex + Integer.BYTES), /* isPreserving= */ false));
         }
         input.skipBytes(frameBytes);
         return true;

@@ -76,7 +76,9 @@ final class VirtualAttributes {
                 ApiJson.toBytes(ApiJson.MAPPER
                         .createObjectNode()
                         .put("CAS", "0x" + HexFormat.of().toHexDigits(found.getVisibleCas()))
-                        .put("exptime", 0)
+                        .put(
+                                "exptime",
+                                KvExpiry.getEpochSeconds(found.document().content()))
                         .put(
                                 "flags",
                                 Integer.toUnsignedLong(

@@ -92,11 +92,10 @@ class KvRefusalTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # opcode | extras      | value                                | status | message
-            0x1c | 00000001         | ''                                   | 0x81 | opcode=0x1c
-            0x01 | 000000000000003c | 7b7d                                 | 0x83 | expiry=60
+            0x0e | ''               | 7b7d                                 | 0x81 | opcode=0x0e
+            0x1c | 00               | ''                                   | 0x04 | extras_bytes=1, expected=4
             0x01 | 00000000         | 7b7d                                 | 0x04 | extras_bytes=4, expected=8
             0x00 | ''               | 7b7d                                 | 0x04 | value_bytes=2, expected=0
-            0xd1 | 0000003c         | c8040001000000016131                 | 0x83 | expiry=60
             0xd1 | 08               | c8040001000000016131                 | 0x83 | document_flags=0x08
             0xd1 | 03               | c8040001000000016131                 | 0x04 | both insert and upsert
             0xd1 | ''               | c80000010000000161310100000000000000 | 0x83 | beside another path

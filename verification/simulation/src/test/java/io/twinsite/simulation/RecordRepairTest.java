@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Document;
+import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import io.twinsite.model.WinnerContent;
@@ -15,6 +16,7 @@ import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ErrorCode;
+import io.twinsite.partition.api.Expiry;
 import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
@@ -101,6 +103,25 @@ class RecordRepairTest {
         restartEast();
 
         assertThat(findReplica(node).listDocuments()).isEqualTo(documents);
+    }
+
+    @Test
+    void repairsExpiredTombstoneAndTakesNoContentFromIt() {
+        var touch = Request.Write.ofTouch(KEY, Expiry.ofDuration(1), /* returnsDocument= */ false);
+        var version = ((Response.Written) scenario.executeRequest(EAST, touch)).version();
+        scenario.waitUntilQuiescent();
+        LogCompaction.compactLog(scenario, cluster.getGroup(EAST, KEY));
+        restartEast();
+        var leader = getLeader();
+        assertThat(ReplicaRecovery.of(leader.partition()).getRecords().readContentCopy(KEY, version, true))
+                .isNull();
+
+        flipBits(List.of(leader.node()), KEY_TEXT);
+
+        assertThat(((Response.Found) getDocument(EAST)).document().metadata())
+                .extracting(DocumentMetadata::version, DocumentMetadata::deleted)
+                .containsExactly(version, true);
+        assertThat(getStatus(leader).repairedRecordCount()).isOne();
     }
 
     @Test

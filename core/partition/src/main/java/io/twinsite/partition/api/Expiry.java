@@ -44,10 +44,19 @@ public record Expiry(long millis, boolean relative, boolean preserving) {
         return millis != Content.NO_EXPIRY;
     }
 
-    /** Returns the same expiry with an absolute time, which is rounded up to a whole second. */
+    public boolean isInRange() {
+        return millis >= 0 && millis <= MAX_MILLIS;
+    }
+
+    /** Returns the same expiry with the time of {@link #resolveMillis}. */
     public Expiry resolveTime(long nowMillis) {
+        return new Expiry(resolveMillis(nowMillis), false, preserving);
+    }
+
+    /** Returns the absolute time, rounded up to a whole second. Requires {@link #hasTime}. */
+    public long resolveMillis(long nowMillis) {
         long timeMillis = relative ? nowMillis + millis : millis;
         long roundedMillis = Math.ceilDiv(timeMillis, RESOLUTION_MILLIS) * RESOLUTION_MILLIS;
-        return hasTime() ? new Expiry(Math.min(roundedMillis, MAX_MILLIS), false, preserving) : this;
+        return Math.min(roundedMillis, MAX_MILLIS);
     }
 }

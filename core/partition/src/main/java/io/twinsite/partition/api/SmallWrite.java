@@ -20,6 +20,7 @@ public final class SmallWrite {
     private int valueOffset;
     private int valueBytes;
     private int flags;
+    private Expiry expiry = Expiry.NONE;
     private @Nullable String attributeName;
     private boolean isImportOnly;
 
@@ -34,6 +35,11 @@ public final class SmallWrite {
         attributeName = null;
     }
 
+    /** Follows {@link #setPut}. {@code newExpiry} must not be preserving. */
+    public void setExpiry(Expiry newExpiry) {
+        expiry = newExpiry;
+    }
+
     /**
      * Makes this an {@link Update.Edit} that upserts {@code name}, whose value is the last {@code jsonBytes} of the buffer.
      * They must be valid UTF-8, and {@code name} must satisfy {@link AttributePath#isLocalAttribute}.
@@ -46,6 +52,10 @@ public final class SmallWrite {
 
     public Condition getCondition() {
         return condition;
+    }
+
+    public Expiry getExpiry() {
+        return expiry;
     }
 
     public int getFlags() {
@@ -73,7 +83,7 @@ public final class SmallWrite {
     public Request.Write toRequest(Key key) {
         if (attributeName == null) {
             byte[] body = Arrays.copyOfRange(getValueBuffer(), valueOffset, valueOffset + valueBytes);
-            return new Request.Write(key, new Update.Put(flags, body), condition);
+            return new Request.Write(key, new Update.Put(flags, body), condition).withExpiry(expiry);
         }
         var edit = AttributeEdit.ofUpsert(attributeName, new String(getValueBuffer(), valueOffset, valueBytes, UTF_8));
         return new Request.Write(key, new Update.Edit(List.of(edit), null, isImportOnly), condition);
@@ -85,6 +95,7 @@ public final class SmallWrite {
                     .formatted(length, MAX_VALUE_BYTES));
         }
         condition = newCondition;
+        expiry = Expiry.NONE;
         valueOffset = values.getSize() - length;
         valueBytes = length;
     }

@@ -131,6 +131,10 @@ public final class LocalWriter {
         long timestamp = selectTimestamp(current, clock.issueTimestamp(), /* isInherited= */ false);
         smallContent.wrapBody(
                 write.getFlags(), Content.RAW, write.getValueBuffer(), write.getValueOffset(), write.getValueBytes());
+        if (write.getExpiry().hasTime()) {
+            smallContent.setExpiryMillis(
+                    write.getExpiry().resolveMillis(state.getContext().getWallMillis()));
+        }
         bodyEncoder.compressBody(key, smallContent);
         return storeVersion(key, current, timestamp, smallContent, current.localAttributes());
     }

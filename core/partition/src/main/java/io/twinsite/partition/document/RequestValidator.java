@@ -67,7 +67,10 @@ public final class RequestValidator {
 
     /** Returns true only if {@link #validateRequest} and {@link #validateClusterVersion} would accept {@code write}. */
     public static boolean isKnownValid(Key key, SmallWrite write, ClusterVersion clusterVersion) {
-        if (!key.getCollection().isDefault() && !clusterVersion.isActive(ClusterVersion.COLLECTIONS)) {
+        boolean needsUpgrade =
+                !key.getCollection().isDefault() || write.getExpiry().hasTime();
+        if ((needsUpgrade && !clusterVersion.isActive(ClusterVersion.COLLECTIONS))
+                || !write.getExpiry().isInRange()) {
             return false;
         }
         String name = write.getAttributeName();
@@ -97,7 +100,7 @@ public final class RequestValidator {
 
     private static @Nullable Failure validateExpiry(Request.Write write) {
         long millis = write.expiry().millis();
-        if (millis < 0 || millis > Expiry.MAX_MILLIS) {
+        if (!write.expiry().isInRange()) {
             return new Failure(
                     ErrorCode.INVALID,
                     "expiry must be in [0, limit]: expiry_ms=%d, limit=%d".formatted(millis, Expiry.MAX_MILLIS));

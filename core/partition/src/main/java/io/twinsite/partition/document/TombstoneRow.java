@@ -22,6 +22,11 @@ public record TombstoneRow(Key key, Version version) {
         return new TombstoneRow(Key.readFrom(reader), version);
     }
 
+    /** Returns whether the retention of {@code row} counts from an expiry. */
+    public static boolean isOfExpiry(TableRecord row) {
+        return row.value().length > 0;
+    }
+
     /** The retention counts from the version's timestamp or from {@code startNanos}, whichever is later. */
     void putRow(LeaderState state, long startNanos) {
         var retentionStart = new Version(Math.max(version.timestamp(), startNanos), version.site());

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Decides whether a document is past its expiry, and takes the step that makes it a tombstone. */
 public record DocumentExpirer(LeaderState state, DocumentWriter documents) {
+    private static final long MAX_ASSUMED_DOWNTIME_MILLIS = TimeUnit.HOURS.toMillis(1);
     private static final long MAX_REQUEST_MILLIS = TimeUnit.SECONDS.toMillis(5);
 
     /** Returns whether {@code key} is live in the newest state, and past its expiry. Reads no record. */
@@ -59,8 +60,17 @@ public record DocumentExpirer(LeaderState state, DocumentWriter documents) {
         }
     }
 
+    /** Returns the time by which a request finds a document expired. */
+    private long getTimeMillis() {
+        var siteTime = state.getContext().getSiteTime();
+        // Without the other site's time, a site cannot tell its downtime from a wrong clock.
+        return siteTime.isConfirmed() || siteTime.getPurgeNanos() > 0
+                ? getSweepTimeMillis()
+                : Math.min(state.getContext().getWallMillis(), getSteadyTimeMillis() + MAX_ASSUMED_DOWNTIME_MILLIS);
+    }
+
     /** Returns the running time, without the forward steps that the other site does not confirm. */
-    long getTimeMillis() {
+    long getSweepTimeMillis() {
         long nowMillis = state.getContext().getWallMillis();
         return state.getContext().getSiteTime().isConfirmed() ? nowMillis : Math.min(nowMillis, getSteadyTimeMillis());
     }

@@ -49,7 +49,7 @@ public final class ExpirySweeper {
         var documents = state.getCommitted().getStorage().getDocuments();
         ExpiredKeys page = loads.tryRead(
                 state.getContext().getStorage(),
-                () -> documents.findExpiredKeys(cursor, expirer.getTimeMillis(), DOCUMENTS_PER_BATCH));
+                () -> documents.findExpiredKeys(cursor, expirer.getSweepTimeMillis(), DOCUMENTS_PER_BATCH));
         if (page == null) {
             return true;
         }
@@ -58,6 +58,7 @@ public final class ExpirySweeper {
             expireUnlessBlocked(key);
         }
         state.limitEntrySize();
+        task.chargeSweep(page.keys().size());
         cursor = page.nextCursor();
         return !page.isLast();
     }

@@ -1,6 +1,7 @@
 package io.twinsite.partition.proposal;
 
 import io.twinsite.model.LatencyHistogram;
+import io.twinsite.partition.shard.SweepRate;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.storage.DamagedDocumentException;
@@ -53,6 +54,15 @@ public final class BatchTask {
         queueBatch();
     }
 
+    /** Counts {@code itemCount} items of the running batch against the shard's {@link SweepRate}, which may delay the next. */
+    public void chargeSweep(int itemCount) {
+        var context = state.getContext();
+        long delayNanos = context.getSweepRate().chargeItems(itemCount, context.getMonotonicNanos());
+        if (delayNanos > 0) {
+            pauseBatches(delayNanos);
+        }
+    }
+
     private void queueBatch() {
         if (hasWork
                 && !isQueued
@@ -63,9 +73,9 @@ public final class BatchTask {
         }
     }
 
-    private void retryAfterRepair() {
+    private void pauseBatches(long delayNanos) {
         isQueued = true;
-        state.startTimer(REPAIR_RETRY_INTERVAL.toNanos(), () -> {
+        state.startTimer(delayNanos, () -> {
             isQueued = false;
             queueBatch();
         });
@@ -81,7 +91,7 @@ public final class BatchTask {
             try {
                 hasWork = job.runBatch(queue);
             } catch (DamagedDocumentException _) {
-                retryAfterRepair();
+                pauseBatches(REPAIR_RETRY_INTERVAL.toNanos());
                 return;
             }
             if (hasWork) {

@@ -464,8 +464,8 @@ public final class LeaderState {
     private void addDocumentEffect(DocumentEffect effect, Key key, Metadata metadata, @Nullable ContentView content) {
         if (content != null) {
             effectListener.onContent(content);
-            if (!mayHaveExpiries && content.getExpiryMillis() != Content.NO_EXPIRY) {
-                recordFirstExpiry();
+            if (content.getExpiryMillis() != Content.NO_EXPIRY && !metadata.deleted()) {
+                recordExpiringWrite(key);
             }
         }
         var entry = getOrOpenEntry();
@@ -473,6 +473,15 @@ public final class LeaderState {
         EntryCodec.writeDocumentEffect(effect, committed.getPartition(), key, metadata, content, entry.getEffects());
         chargeEffect(entry, offset);
         overlay.addDocumentEffect(effect, key, metadata, entry, offset);
+    }
+
+    private void recordExpiringWrite(Key key) {
+        if (!mayHaveExpiries) {
+            recordFirstExpiry();
+        }
+        if (overlay.getExpiryMillis(key) == Content.NO_EXPIRY) {
+            context.getSweepRate().creditDocument();
+        }
     }
 
     private void recordFirstExpiry() {

@@ -69,6 +69,7 @@ public final class TombstonePurger {
                 return true;
             }
         }
+        task.chargeSweep((int) rows.stream().filter(TombstoneRow::isOfExpiry).count());
         boolean hasMore = rows.size() == TOMBSTONES_PER_BATCH;
         cursor = hasMore ? rows.getLast().getSuccessorKey() : NO_BYTES;
         return hasMore;

@@ -46,6 +46,7 @@ public final class ShardContext {
     private final BacklogBudget backlogBudget;
     private final StoreCounters counters = new StoreCounters();
     private final LatencyHistogram drainTimes = new LatencyHistogram();
+    private final SweepRate sweepRate = new SweepRate();
     private final ShardScheduler scheduler;
     private final EntryBuffers entryBuffers;
     private final ArrayDeque<Runnable> flushActions = new ArrayDeque<>();
@@ -222,6 +223,10 @@ public final class ShardContext {
     /** Returns the times from the end of a lock until its queue was drained. Thread-safe. */
     public LatencyHistogram getDrainTimes() {
         return drainTimes;
+    }
+
+    public SweepRate getSweepRate() {
+        return sweepRate;
     }
 
     public ShardScheduler getScheduler() {

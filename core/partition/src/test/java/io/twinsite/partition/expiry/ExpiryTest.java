@@ -22,6 +22,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.document.RequestValidator;
 import io.twinsite.partition.shard.StoreSettings;
+import io.twinsite.partition.shard.SweepRate;
 import io.twinsite.partition.testing.TestSite;
 import io.twinsite.partition.testing.TestStream;
 import java.time.Duration;
@@ -81,6 +82,27 @@ class ExpiryTest {
         east.runFor(LIFETIME.plus(SWEEP_TIME));
 
         assertThat(east.getStatus().documentCount()).isZero();
+    }
+
+    @Test
+    void limitsRateOfSweepUnlessAsManyDocumentsAreCreated() {
+        int documentCount = 3 * SweepRate.BASE_ITEMS_PER_SECOND;
+        for (int index = 0; index < documentCount; index++) {
+            east.executeRequest(createPut(Key.of("old-" + index), "{}").withExpiry(EXPIRY));
+        }
+        east.advanceClocks(LIFETIME);
+
+        east.runFor(Duration.ofSeconds(1));
+        long remainingCount = east.getStatus().documentCount();
+        for (int index = 0; index < documentCount; index++) {
+            east.executeRequest(createPut(Key.of("new-" + index), "{}").withExpiry(LATER_EXPIRY));
+        }
+
+        assertThat(remainingCount).isBetween(2L * SweepRate.BASE_ITEMS_PER_SECOND - 128, documentCount - 1L);
+        assertThat(east.getContext()
+                        .getSweepRate()
+                        .chargeItems(1, east.getContext().getMonotonicNanos()))
+                .isZero();
     }
 
     @Test
@@ -265,6 +287,22 @@ class ExpiryTest {
     }
 
     @Test
+    void assumesDowntimeOfUpToOneHourForRequestsWithoutLink() {
+        var distantKey = Key.of("shipment-7");
+        east.executeRequest(createPut(distantKey, "{}")
+                .withExpiry(Expiry.ofDuration(Duration.ofHours(2).toMillis())));
+
+        east.stepWallClocks(Duration.ofDays(1));
+        east.forgetOtherSitesTime();
+        east.restartReplicas();
+        east.runFor(SWEEP_TIME);
+
+        assertThat(east.getStatus().documentCount()).isEqualTo(2);
+        assertThat(isLive(east)).isFalse();
+        assertThat(east.getBody(distantKey)).isEqualTo("{}");
+    }
+
+    @Test
     void discardsScanOfBodyThatHasExpired() {
         String body = "{\"old\":\"" + "x".repeat(2 * BodyScan.STEP_BYTES) + "\"}";
         east.executeRequest(createPut(KEY, body).withExpiry(EXPIRY));
@@ -277,16 +315,6 @@ class ExpiryTest {
         east.executeRequest(scan.getWrite()).getWritten();
 
         assertThat(east.getBody(KEY)).isEqualTo("{\"new\":1}");
-    }
-
-    @Test
-    void suppliesNoRepairCopyFromTombstone() {
-        var records = west.getPartition().getRecords();
-        assertThat(toText(records.readContentCopy(KEY, written.version(), true))).isEqualTo("{}");
-
-        west.runFor(LIFETIME.plus(SWEEP_TIME));
-
-        assertThat(records.readContentCopy(KEY, written.version(), true)).isNull();
     }
 
     @Test

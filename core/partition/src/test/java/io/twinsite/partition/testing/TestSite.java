@@ -47,6 +47,7 @@ public final class TestSite {
     private Replica leader;
     private Replica follower;
     private boolean isTimeConfirmed;
+    private boolean hasHeardOtherSite = true;
     private int processCount;
 
     private final class Replica implements SiteTime {
@@ -90,6 +91,11 @@ public final class TestSite {
         @Override
         public boolean isConfirmed() {
             return isTimeConfirmed;
+        }
+
+        @Override
+        public long getPurgeNanos() {
+            return hasHeardOtherSite ? getNanos() : 0;
         }
 
         void applyCommittedEntries() {
@@ -268,6 +274,11 @@ public final class TestSite {
     /** From now on, both sites agree with the wall clocks. */
     public void confirmTime() {
         isTimeConfirmed = true;
+    }
+
+    /** From now on, the other site's time is unknown, as after a start without the link. */
+    public void forgetOtherSitesTime() {
+        hasHeardOtherSite = false;
     }
 
     public void stepWallClocks(Duration step) {

@@ -43,13 +43,6 @@ public final class SdkProbe {
 
     private void probeRefusals() {
         var minute = Duration.ofMinutes(1);
-        expectRefusal(
-                "expiry", () -> collection.upsert(KEY, BODY, upsertOptions().expiry(minute)));
-        expectRefusal(
-                "preserveExpiry",
-                () -> collection.upsert(KEY, BODY, upsertOptions().preserveExpiry(true)));
-        expectRefusal("touch", () -> collection.touch(KEY, minute));
-        expectRefusal("getAndTouch", () -> collection.getAndTouch(KEY, minute));
         expectRefusal("lock above 30 s", () -> collection.getAndLock(KEY, minute));
         expectRefusal("append", () -> collection.binary().append(KEY, new byte[1]));
         expectRefusal("increment of an object", () -> collection.binary().increment(KEY));

@@ -9,30 +9,29 @@ import io.twinsite.model.Version;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.cluster.SimulatedWallClock;
 import io.twinsite.simulation.workload.Operation;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Rule 11: each write stores the expiry time that it names, and its document ends then, neither earlier nor later. */
 final class ExpiryTimes implements Invariant {
-    /** Covers the interval at which {@link #onTimeElapsed} samples the clocks. */
-    private static final long SAMPLING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
+    private static final long MAX_ASSUMED_DOWNTIME_NANOS = TimeUnit.HOURS.toNanos(1);
     private static final long RESOLUTION_MILLIS = TimeUnit.SECONDS.toMillis(1);
 
     private final SimulatedCluster cluster;
     private final CommitHistory history;
     private final List<Operation> writes = new ArrayList<>();
 
-    /** Expiry may be late while a node has yet to hear the other site's time. */
-    private final Map<Site, Long> lastUnconfirmedNanos = new EnumMap<>(Site.class);
+    /** The sites at which a leader has lacked one of the sites' times. */
+    private final Set<Site> unheardSites = EnumSet.noneOf(Site.class);
 
     ExpiryTimes(SimulatedCluster cluster, CommitHistory history) {
         this.cluster = cluster;
@@ -40,11 +39,10 @@ final class ExpiryTimes implements Invariant {
     }
 
     @Override
-    public void onTimeElapsed(long elapsedNanos) {
-        for (Site site : Site.values()) {
-            if (!isTimeConfirmed(site)) {
-                lastUnconfirmedNanos.put(site, cluster.getScheduler().getNowNanos());
-            }
+    public void onEntriesApplied(Replica replica) {
+        if (replica.partition().isLeader()
+                && replica.getShard().getStoreContext().getSiteTime().getPurgeNanos() == 0) {
+            unheardSites.add(replica.group().site());
         }
     }
 
@@ -71,11 +69,7 @@ final class ExpiryTimes implements Invariant {
     }
 
     private void checkVisible(Operation operation, Document document) {
-        if (document.metadata().deleted()
-                || !document.content().hasExpiry()
-                || hadWrongClock()
-                || !isTimeConfirmed(operation.site())
-                || operation.startNanos() <= lastUnconfirmedNanos.getOrDefault(operation.site(), 0L) + SAMPLING_NANOS) {
+        if (document.metadata().deleted() || !document.content().hasExpiry() || hadWrongClock()) {
             return;
         }
         Violation.checkThat(
@@ -86,11 +80,16 @@ final class ExpiryTimes implements Invariant {
     }
 
     private void checkExpirySteps(DocumentId id) {
-        // Only an error of both sites' clocks may bring an expiry forward by more than the bound.
+        // Only an error of both sites' clocks may bring an expiry forward by more than the bound, or one at a node that
+        // has
+        // not heard the other site.
         long errorNanos = Stream.of(Site.values())
                 .mapToLong(this::getMaxOffsetNanos)
                 .min()
                 .orElseThrow();
+        for (Site site : unheardSites) {
+            errorNanos = Math.max(errorNanos, Math.min(getMaxOffsetNanos(site), MAX_ASSUMED_DOWNTIME_NANOS));
+        }
         long boundNanos = hadWrongClock()
                 ? 2 * cluster.getSettings().store().clockSkewBound().toNanos()
                 : 0;
@@ -151,17 +150,6 @@ final class ExpiryTimes implements Invariant {
                 .mapToLong(SimulatedWallClock::getMaxOffsetNanos)
                 .max()
                 .orElseThrow();
-    }
-
-    private boolean isTimeConfirmed(Site site) {
-        return cluster.getNodes(site).stream().allMatch(node -> node.getProcess() != null)
-                && cluster.getGroups().stream()
-                        .filter(group -> group.site() == site)
-                        .flatMap(group -> cluster.listReplicas(group).stream())
-                        .allMatch(replica -> replica.getShard()
-                                .getStoreContext()
-                                .getSiteTime()
-                                .isConfirmed());
     }
 
     private static long toTrueMillis(long schedulerNanos) {

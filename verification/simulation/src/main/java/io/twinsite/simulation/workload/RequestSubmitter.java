@@ -26,12 +26,16 @@ final class RequestSubmitter {
     }
 
     private static boolean tryAddSmallWrite(RequestBatch batch, Request.Write write, Consumer<Response> callback) {
-        if (write.replyWhenQueued() || !write.hasDefaultExpiry()) {
+        if (write.replyWhenQueued()) {
             return false;
         }
-        if (write.update() instanceof Update.Put(int flags, byte[] body) && body.length <= SmallWrite.MAX_VALUE_BYTES) {
+        if (write.update() instanceof Update.Put(int flags, byte[] body)
+                && !write.expiry().preserving()
+                && body.length <= SmallWrite.MAX_VALUE_BYTES) {
             batch.getValues().writeRaw(body, 0, body.length);
-            batch.addSmallWrite(write.key(), callback).setPut(write.condition(), flags, body.length);
+            SmallWrite smallWrite = batch.addSmallWrite(write.key(), callback);
+            smallWrite.setPut(write.condition(), flags, body.length);
+            smallWrite.setExpiry(write.expiry());
             return true;
         }
         if (write.update() instanceof Update.Edit edit && edit.body() == null && isSmallImport(edit)) {
