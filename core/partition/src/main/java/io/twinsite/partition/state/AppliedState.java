@@ -21,6 +21,11 @@ public final class AppliedState {
     /** A follower that is falling behind yields again within this time. */
     private static final long MIN_YIELD_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** A longer entry has few records for its size, or would not stay in the processor's cache. */
+    private static final int MAX_PREFETCHED_BYTES = 64 << 10;
+
     private final int partition;
     private final ShardContext context;
     private final PartitionStorage storage;
@@ -34,6 +39,9 @@ public final class AppliedState {
     private final ReplicaClock clock;
     private final ByteReader entryReader = new ByteReader(new byte[0]);
     private final EffectReader effectReader = new EffectReader(entryReader);
+    @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
+    private int cacheLoadSink;
+
     private long yieldStartNanos;
     private long lastYieldNanos = Long.MIN_VALUE;
 
@@ -98,7 +106,8 @@ public final class AppliedState {
         long oldEpochId = header.getValue(HeaderField.FEED_EPOCH_ID);
         long oldChangeSequence = header.getValue(HeaderField.CHANGE_SEQUENCE);
         long oldConflictSequence = header.getValue(HeaderField.CONFLICTS_LOST);
-        EntryCodec.readHeader(entryReader.wrap(buffer, 0, length), header);
+        loadCacheLines(buffer, Math.min(length, MAX_PREFETCHED_BYTES));
+EntryCodec.readHeader(entryReader.wrap(buffer, 0, length), header);
         try {
             applyEffects(effectReader);
             if (header.getValue(HeaderField.TRIMMED_SEQUENCE) != oldTrimmedSequence) {
@@ -208,6 +217,15 @@ public final class AppliedState {
         boolean mayHaveRemovedKeys =
                 header.getValue(HeaderField.PURGE_FLOOR) > 0 || header.getValue(HeaderField.COPY_START_CHANGE) > 0;
         return mayHaveRemovedKeys ? header.getValue(HeaderField.CHANGE_SEQUENCE) : 0;
+    }
+
+    // Each record's offset depends on the one before, so reading them in turn would wait for one cache miss after another.
+    private void loadCacheLines(byte[] buffer, int length) {
+        int sum = 0;
+        for (int offset = 0; offset < length; offset += CACHE_LINE_BYTES) {
+            sum += buffer[offset];
+        }
+        cacheLoadSink = sum;
     }
 
     private void applyEffects(EffectReader reader) {
