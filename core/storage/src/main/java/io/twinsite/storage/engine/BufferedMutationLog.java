@@ -15,7 +15,9 @@ import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import io.twinsite.storage.keyvalue.KeyValueStore;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,9 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     // The store holds [frozenFirstSequence, frozenNextSequence) once the flush in progress, if any, completes.
     private long frozenFirstSequence = 1;
     private long frozenNextSequence = 1;
+
+    /** False only for a sequence under which the store holds no chunk. It knows the chunks of the latest flush. */
+    private LongPredicate mayBeChunkKey = _ -> true;
 
     @FunctionalInterface
     private interface SizeVisitor {
@@ -149,10 +154,14 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         long deleteFromSequence = frozenFirstSequence;
         long deleteToSequence = Math.min(firstSequence, frozenNextSequence);
         var newChunks = bufferedChunks.sealChunks(firstSequence);
+        LongPredicate mayBeOldKey = mayBeChunkKey;
+        long firstNewSequence = frozenNextSequence;
+        long[] newKeys = newChunks.keySet().stream().mapToLong(Long::longValue).toArray();
         markRangeFrozen();
+        mayBeChunkKey = sequence -> sequence < firstNewSequence || Arrays.binarySearch(newKeys, sequence) >= 0;
         flush.add(new FrozenChanges(
                 batch -> {
-                    deleteChunks(batch, deleteFromSequence, deleteToSequence);
+                    deleteChunks(batch, deleteFromSequence, deleteToSequence, mayBeOldKey);
                     newChunks.forEach((lastSequence, chunk) ->
                             batch.putValue(space.createKey(lastSequence), chunk.toByteArray()));
                 },
@@ -202,6 +211,7 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
     private void markRangeFrozen() {
         frozenFirstSequence = firstSequence;
         frozenNextSequence = nextSequence;
+        mayBeChunkKey = _ -> true;
     }
 
     private MutationChunk reserveEntry(long sequence, int sizeBytes) {
@@ -315,13 +325,15 @@ final class BufferedMutationLog implements MutationLog, BufferedComponent {
         return remainingBytes;
     }
 
-    private void deleteChunks(KeyValueStore.Batch batch, long fromSequence, long toSequence) {
+    private void deleteChunks(KeyValueStore.Batch batch, long fromSequence, long toSequence, LongPredicate mayBeKey) {
         if (toSequence - fromSequence >= MIN_RANGE_DELETE_COUNT) {
             batch.deleteRange(space.createKey(fromSequence), space.createKey(toSequence));
             return;
         }
         for (long sequence = fromSequence; sequence < toSequence; sequence++) {
-            batch.deleteValue(space.createKey(sequence));
+            if (mayBeKey.test(sequence)) {
+                batch.deleteValue(space.createKey(sequence));
+            }
         }
     }
 

@@ -10,14 +10,20 @@ import io.twinsite.model.MutationViews;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.storage.EngineOptions;
+import io.twinsite.storage.KeyRange;
 import io.twinsite.storage.MutationLog;
+import io.twinsite.storage.keyvalue.FrozenChanges;
+import io.twinsite.storage.keyvalue.KeySpace;
+import io.twinsite.storage.keyvalue.KeyValueStore;
 import io.twinsite.storage.memory.MemoryEngine;
 import io.twinsite.storage.memory.MemoryKeyValueStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -87,6 +93,57 @@ class MutationChunkTest {
         byte[] encoding = chunks.sealChunks(3).firstEntry().getValue().toByteArray();
 
         assertThat(MutationChunk.decodeMutations(encoding)).containsExactly(createMutation(3, 300));
+    }
+
+    @Test
+    void deletesOnlyKeysOfStoredChunksWhileStreamKeepsUp() {
+        var space = new KeySpace(0, KeySpace.MUTATIONS);
+        var unflushedBytes = new UnflushedBytes();
+        var flushedLog = new BufferedMutationLog(
+                space, new BufferedTable(space, new MemoryKeyValueStore(), unflushedBytes), unflushedBytes);
+        var store = new KeyRecorder();
+
+        for (long sequence = 1; sequence <= 3000; sequence++) {
+            flushedLog.appendMutation(createMutation(sequence, 300));
+            if (sequence % 300 == 0) {
+                flushedLog.trimThrough(sequence == 3000 ? sequence : sequence - 200);
+                var flush = new ArrayList<FrozenChanges>();
+                flushedLog.freezeChanges(flush);
+                flush.forEach(changes -> changes.batchWriter().accept(store));
+                flush.forEach(changes -> changes.onDurable().run());
+            }
+        }
+
+        assertThat(store.keys).isEmpty();
+        assertThat(store.deleteCount).isPositive().isEqualTo(store.putCount);
+    }
+
+    private static final class KeyRecorder implements KeyValueStore.Batch {
+        final Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        int putCount;
+        int deleteCount;
+
+        @Override
+        public void putValue(byte[] key, byte[] value) {
+            keys.add(key);
+            putCount++;
+        }
+
+        @Override
+        public void deleteValue(byte[] key) {
+            keys.remove(key);
+            deleteCount++;
+        }
+
+        @Override
+        public void deleteRange(byte[] fromKey, byte[] toKey) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void acceptLoss(KeyRange range) {
+            throw new UnsupportedOperationException();
+        }
     }
 
     private static Mutation createMutation(long sequence, int bodyBytes) {
