@@ -39,6 +39,7 @@ public final class AppliedState {
     private final ReplicaClock clock;
     private final ByteReader entryReader = new ByteReader(new byte[0]);
     private final EffectReader effectReader = new EffectReader(entryReader);
+
     @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
     private int cacheLoadSink;
 
@@ -107,7 +108,7 @@ public final class AppliedState {
         long oldChangeSequence = header.getValue(HeaderField.CHANGE_SEQUENCE);
         long oldConflictSequence = header.getValue(HeaderField.CONFLICTS_LOST);
         loadCacheLines(buffer, Math.min(length, MAX_PREFETCHED_BYTES));
-EntryCodec.readHeader(entryReader.wrap(buffer, 0, length), header);
+        EntryCodec.readHeader(entryReader.wrap(buffer, 0, length), header);
         try {
             applyEffects(effectReader);
             if (header.getValue(HeaderField.TRIMMED_SEQUENCE) != oldTrimmedSequence) {
@@ -219,7 +220,7 @@ EntryCodec.readHeader(entryReader.wrap(buffer, 0, length), header);
         return mayHaveRemovedKeys ? header.getValue(HeaderField.CHANGE_SEQUENCE) : 0;
     }
 
-    // Each record's offset depends on the one before, so reading them in turn would wait for one cache miss after another.
+    // Each record's offset depends on the one before, so reading them in turn would serialize the cache misses.
     private void loadCacheLines(byte[] buffer, int length) {
         int sum = 0;
         for (int offset = 0; offset < length; offset += CACHE_LINE_BYTES) {
