@@ -102,30 +102,56 @@ Sorting the log after 10 minutes brings the export of five partitions to 0.02 re
 | Damage | Sectors keep their checksums, so documents gain the correction of single bits. But a lost sector now loses log entries and documents at once, where today the WAL and a segment are two copies for a minute | As today |
 | Full disks | A flush needs space only for the index. Freeing a log segment needs a copy of its live records, and Raft's consent | As today |
 
-## The design to build
+## What was built
 
-1. **Log segments become document segments.** They keep the WAL's commits and self-describing sectors, and so its recovery. They are at most
-   32 MiB and take their numbers from `SegmentIds`, so that a `Location` can name them. Its offset counts payload bytes, and
-   `Segment.copyBytes` skips the sector headers. The sector's checksum binds a record to its location.
-2. **A shard must know a record's location when it applies it,** which on a leader can precede its own sync. So the log assigns the address
-   when it accepts a batch, and reads are served from the batch's buffer until it is written. Keep one log per node, or pad to 512 bytes:
-   a log per shard with 4 KiB commits misses the target.
-3. **Apply only updates the index.** A flush writes the index file and commits. `SegmentAppender` remains for the records that are in no
-   entry: snapshots, repairs, and merged documents of the write-back cache. Stored segments need no conversion.
-4. **A log segment is freed** once it has no live record, every shard has flushed, and Raft's retention has passed it. The cleaner skips
-   the segments that Raft retains, unless the disk is full. The experiment skipped 0.12 writes per key, or 5 minutes.
-5. **The cleaner writes plain, sorted segments** and merges imports, as `SegmentCompactor` does. It must
-   work at twice the live size: at 1.5 both designs miss the target.
-6. **Sorting uses idle disk time,** and scans that need it, as `SegmentSorter` does. A node below its peak then converges on the flush's
-   layout, and only a node at its peak writes once.
-7. **Bulk transfers read in file order,** for all requested partitions of a node in one pass, and send the records that an index snapshot
-   refers to. Five of 32 partitions then arrive at a thirteenth of the source's sequential rate, so a returning node needs all its peers at
-   once. Backups should take whole shards, and `verify` a digest that does not depend on the order.
-8. **Recent log pages must be cached.** The WAL's `O_DIRECT` would raise the reads of Zipf gets by half. Keep the newest segments in memory,
-   or write through the page cache if the sync's latency allows it.
-9. **A lost sector** goes both ways: to the recovery of the Raft logs that it may cover, and to the repair of the records that the index has there.
+The [format](../core/storage/README.md#the-log-as-the-store) is simpler than the first plan. The WAL's commits, recovery and retention are
+unchanged, and the engine is a second owner of its files. So no data is converted: a file of release 0.3.0 has no segment ID, and the
+records that are replayed from it are copied.
 
-Three parts need no new format, and are in the engine:
+| Question | First plan | Built | Why |
+|---|---|---|---|
+| When is a record's location known? | When the log accepts its batch. Reads use the batch's buffer | When the entry is durable. A leader that applies earlier copies the record | Followers apply only durable entries, and a leader's sync is usually one of the two that commit. No flush waits for the log, and no buffer has two readers |
+| How is a file named in the index? | By a number from `SegmentIds` | The WAL keeps its consecutive numbers, and the name also has a segment ID | Recovery needs consecutive numbers. An ID derived from the number would collide after 8 TiB of writes, and after a lost log starts again at 1 |
+| How are recent records cached? | In memory, or the page cache | The page cache, without `O_DIRECT` | One mechanism. See the next table |
+| How does the cleaner find the records? | Open | It parses the entries, with a parser from the partition module | A search for valid heads needs no parser, but binary bodies in fragments would make it quadratic. An index scan reads 4.5 GB at full size |
+| The write-back cache of hot keys | Stays | Deleted | It only saved copies |
+| Bulk transfers in file order | Yes | Not built | A snapshot of unsorted files makes one read per document, until its reads have them sorted |
+
+One write and `fdatasync` over a preallocated file, on ext4 under other load; two runs of up to 1,000 commits.
+
+| 8 KiB commit | Median, µs | CPU, µs | Bytes that Linux accounts |
+|---|--:|--:|--:|
+| `O_DIRECT` | 191, 286 | 59, 78 | 8 KiB |
+| Page cache | 252, 307 | 94, 81 | 8 KiB |
+| Page cache, over cached 256 KiB folios | 172, 270 | 57, 86 | 256 KiB |
+
+So a file is preallocated with `O_DIRECT`, and a recycled one is evicted first.
+
+MEASUREMENTS
+
+### Full disks
+
+The old WAL never grew once it had reached `wal_size`. Now a retired file holds documents, and returns only after a compaction and a flush, which
+both need space. The simulator's full-disk scenarios found four ways to wait forever or to overshoot:
+
+| Fault | Remedy |
+|---|---|
+| A full node's log moved over live files, and needed a new file for each | `wal_size` shrinks with the spare space. A full node copies records at apply, so that its log files are never referred to |
+| Preparing the next file took the space of the flush that would have released one | A full node allocates only when a commit needs it, deletes a partial file, and waits for a pending flush |
+| Counting the garbage of retired files as free space admitted writes down to the last byte | Only bytes retained for other replicas count, and only above half the reserve |
+| A restart found a released file under its old name, and allocated another | A release syncs the directory |
+
+The price is that a site whose nodes are all full has short logs, so a replica that falls behind there gets a snapshot sooner.
+
+### Tried and dropped
+
+A logged record takes no memory until its flush, so we let it count for a quarter toward the flush's size. A profile promised 1.3 µs of 51 per
+write, mostly from backlog chunks that a flush spills. But the backlog's limit then binds before the documents', so an outage of the other
+site reduced the writes admitted during a stalled flush (155 against 174 in `FullDiskTest`), and a restart would replay four times as much.
+
+### Earlier steps
+
+Three parts needed no new format:
 
 | Change | Gain |
 |---|---|
