@@ -520,6 +520,7 @@ class RecordRepairTest {
             for (String name : changeDisk.listFiles()) {
                 changeDisk.deleteFile(name);
             }
+            changeDisk.syncDirectory();
         }
         restartEast();
         var expectedKeys =
