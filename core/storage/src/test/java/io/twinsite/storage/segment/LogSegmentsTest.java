@@ -8,7 +8,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.RecordView;
 import io.twinsite.storage.EngineClock;
 import io.twinsite.storage.EntryParser;
-import io.twinsite.storage.disk.DiskLimiter;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.memory.MemoryDisk;
 import io.twinsite.storage.wal.ShardLog;
 import io.twinsite.storage.wal.WalOptions;
@@ -33,9 +33,9 @@ class LogSegmentsTest {
     private final MemoryDisk logDisk = new MemoryDisk();
     private final WriteAheadLog wal = WriteAheadLog.open(logDisk, new WalOptions(1, 256 << 10, 2));
     private final ShardLog log = wal.getShard(0);
-    private final DiskLimiter limiter = new DiskLimiter(EngineClock.SYSTEM);
-    private final SegmentTable table = new SegmentTable(new MemoryDisk(), limiter);
-    private final LogSegments segments = new LogSegments(table, new SharedLog(wal, logDisk, PARSER), limiter);
+    private final DiskScheduler scheduler = new DiskScheduler(EngineClock.SYSTEM);
+    private final SegmentTable table = new SegmentTable(new MemoryDisk(), scheduler);
+    private final LogSegments segments = new LogSegments(table, new SharedLog(wal, logDisk, PARSER), scheduler);
     private final List<RecordView> records = new ArrayList<>();
 
     @BeforeEach
