@@ -127,7 +127,22 @@ One write and `fdatasync` over a preallocated file, on ext4 under other load; tw
 
 So a file is preallocated with `O_DIRECT`, and a recycled one is evicted first.
 
-MEASUREMENTS
+### In a cluster
+
+[The production profile](disk-scheduler.md) writes 5.0 to 5.1 KB per write with 2 to 3 million documents, at 2.2 to 2.7 times their size.
+The next table is from `benchmarks/profile.sh max`, one run each. The second had a busy machine and other changes of the data path, so
+only the bytes and the shares of the profile are comparable. Its log still grew by 0.6 KB per write, and a new file is first filled with zeros.
+
+| | Flush | Log |
+|---|--:|--:|
+| Bytes written per write | 7,250 | 5,286 |
+| Storing a record at apply, share of the CPU. Batched index changes gained part of this | 14.7% | 7.9% |
+| Of that, the copy into a segment | 1.4% | no sample |
+| Flushes | 6.8% | 3.7% |
+| The log's writer, and the preparation of its files | 3.5% | 5.0% |
+| Garbage collection | 4.3% | 4.0% |
+
+So leaders rarely apply before their sync, even at saturation.
 
 ### Full disks
 
