@@ -142,7 +142,8 @@ only the bytes and the shares of the profile are comparable. Its log still grew 
 | The log's writer, and the preparation of its files | 3.5% | 5.0% |
 | Garbage collection | 4.3% | 4.0% |
 
-So leaders rarely apply before their sync, even at saturation.
+So leaders rarely apply before their sync, even at saturation. At this size the cleaner scans the index, and parses no entry. With parsing forced, at 30,000 writes/s,
+that took 2.6% of the CPU and found every live record.
 
 ### Full disks
 
