@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.twinsite.files.ChecksummedFiles;
 import io.twinsite.files.Directories;
+import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.KeyPrefix;
 import io.twinsite.protocol.http.ApiJson;
@@ -220,6 +221,22 @@ class BackupTest {
         assertThat(partlyRestored.requiredIds()).contains(1);
 
         site.writeDocument("key-0", null);
+        assertThat(createBackup().state()).isEqualTo(BackupSummary.State.COMPLETE);
+    }
+
+    @Test
+    void neitherRestoresNorMissesDocumentThatHasExpired() throws IOException {
+        site.writeContent("key-7", Content.EMPTY.withExpiry(1000));
+        createBackup();
+        site.writeDocument("key-7", "created again");
+
+        BackupRestorer restorer = createRestorer(1, site, null);
+        assertThat(restorer.planRestore().expiredCount()).isOne();
+        restorer.restoreDocuments(site::sendWrite);
+        assertThat(site.getBodies()).containsEntry("key-7", "created again");
+
+        site.purgeDocument("key-7");
+        site.acceptsResumedCursors = false;
         assertThat(createBackup().state()).isEqualTo(BackupSummary.State.COMPLETE);
     }
 

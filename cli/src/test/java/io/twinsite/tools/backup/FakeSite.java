@@ -46,8 +46,11 @@ final class FakeSite implements PageSource {
     }
 
     /** A null {@code body} writes a tombstone. */
-    synchronized void writeDocument(String key, String body) {
-        Content content = body == null ? null : Content.ofRaw(Content.JSON_FLAGS, body.getBytes(UTF_8));
+    void writeDocument(String key, String body) {
+        writeContent(key, body == null ? null : Content.ofRaw(Content.JSON_FLAGS, body.getBytes(UTF_8)));
+    }
+
+    synchronized void writeContent(String key, Content content) {
         timestamp++;
         documents.put(
                 toScanKey(key),
