@@ -9,6 +9,7 @@ Release 0.3.0 allocated about 20 KB and used 139 to 197 µs per write, over six 
 1. [One record encoding](record-format.md), which the leader writes into the entry, and one apply path.
 2. Batches of requests, with small puts and imports as bytes from the socket to the entry.
 3. Pooled arrays for log entries.
+4. [Views for the metadata, the replies and the gets](#step-4), and cheaper index updates.
 
 ## Allocation
 
@@ -70,6 +71,67 @@ gain at 40,000 writes/s is not the code's.
 - **Wrong guess.** The profile's 100 to 160 bytes per write in `/metrics` looked like a sampling error. On a virtual thread, `BufferedWriter` starts
   small and grows by exactly each write, so one scrape allocated 8 MB.
 
+## Step 4
+
+`benchmarks/profile.sh max` with async-profiler, one run per column, on a 32-core Xeon. Stages are assigned by stack frames.
+
+- **Before** is 09f19554 on an idle machine: 210,000 writes/s and 1.91 imports per write.
+- **After** is 0b143914 with the entry's prefetch, at a load average of 70: 164,000 writes/s and 1.99 imports. It includes
+  [the log as the store](log-or-flush.md), [aligned rounds](aligned-rounds.md), the ports' changes, collections and expiry.
+- **Scaled** divides that by 1.39, the slowdown of zstd, whose work is unchanged. **It is an estimate, not a timing.**
+- **Bytes** is a second run of the same build, at 92,000 writes/s and 1.85 imports. The JVM's counter gave 1,943 in both runs, and 5,427 before.
+- **Prototype** has the `primitives` and switches of its README, which are without imports. With imports its total is 16 to 18.
+
+| Stage | Before, µs | After, µs | Scaled, µs | Prototype, µs | Bytes |
+|---|--:|--:|--:|--:|--:|
+| zstd compression | 5.0 | 6.9 | 5.0 | 4.3 | 0 |
+| Index updates, 12 per write | 6.2 | 5.2 | 3.8 | 0.7 for 6 | 0 |
+| Rest of apply: parsing, hashes, the feed's blocks | 3.5 | 3.3 | 2.4 | | 45 |
+| Backlog, on three replicas | 1.0 | 1.1 | 0.8 | None | 335 |
+| Deciding puts and imports, with their lookups | 4.5 | 5.1 | 3.7 | | 53 |
+| Gets | 2.8 | 3.2 | 2.3 | 0.4 to decompress | 54 |
+| Admission of other requests, and locks | 1.3 | 1.8 | 1.3 | None | 160 |
+| Stream | 2.4 | 2.9 | 2.1 | | 135 |
+| KV decoding | 1.3 | 2.2 | 1.6 | | 296 |
+| Responses, with their socket writes | 2.8 | 2.6 | 1.9 | 1.6 for all sockets | 63 |
+| Raft and peers, with their socket writes | 3.7 | 3.9 | 2.8 | | 219 |
+| Event loop and socket reads | 2.1 | 2.9 | 2.1 | | 36 |
+| WAL | 2.4 | 3.2 | 2.3 | 0.8 for syncs and CRC | 30 |
+| Flush and RocksDB | 4.5 | 3.4 | 2.5 | | 162 |
+| Cleaning | 2.3 | 3.0 | 2.2 | 2 | 168 |
+| Feed | 1.0 | 1.3 | 1.0 | None | 101 |
+| Other | 0.6 | 1.2 | 0.9 | | 87 |
+| **Without the compilers** | **47.3** | **53.3** | **38.4** | | **1,943** |
+| JIT compilers | 3.7 | 6.8 | | | |
+
+Each change by itself. The gains are per write, and estimated from the stacks that the change removed from the profiles.
+
+| Change | Gain |
+|---|---|
+| The rules read and build a `MetadataView` | About 600 bytes |
+| A small write's callback keeps its result until the commit | About 200 bytes |
+| A small get is decompressed into a reused buffer and framed from a pooled one | About 400 bytes |
+| WAL batches take their arrays from size classes | 520 bytes. An array that stayed with its batch grew to the largest burst, so a slow sync exhausted the spare ones |
+| A batch reads the clocks once | 0.8 µs |
+| Index changes take one monitor per run, and update live bytes at its end | 520 to 420 ns per change in a single-threaded loop, with the next row |
+| Varints without a loop | Not measured apart |
+| An entry's cache lines are loaded before it is applied | Parsing 1.4 to 0.9 µs, scaled |
+| A flush deletes only the backlog's stored chunks, not a key per mutation | Up to 32 times fewer deletes. It came after the runs above |
+
+`WriteAllocationTest` measures 500 to 1,000 bytes once the code is compiled, and its bound is now 1,000.
+
+What gained too little:
+
+| Attempt | Result |
+|---|---|
+| Huge pages for `malloc`, with `glibc.malloc.hugetlb=1` and a `top_pad` of 64 MiB | 10 to 15% of an index change, or about 0.6 µs per write, for 160 MB more resident memory. Without `top_pad` the threads' arenas get none, which may explain [the earlier result](hot-path.md). An allocator for the slices alone was not built |
+| Index prefetch through raw addresses; a queue of 128 changes instead of 32 | Within the noise of 10% |
+| `dontinline` for 30 methods at the borders of the stages | The optimizing compiler inlines 1.55 instead of 1.81 MB of bytecode. Its work, about 55 s per node, has a long tail of methods, and at saturation it outlasts the warm-up |
+| `InlineSmallCode=1000` and `MaxInlineLevel=9` | 1.26 MB, but a quarter more allocation |
+
+We expected the index to wait for memory alone. Two monitors, four atomic additions and the read of the slot before the key's
+took more time than its prefetched loads.
+
 ## Decisions
 
 **A small write is no `Request`.** Letting `Update.Put` borrow a range of the batch would have kept one path. But six places keep a request: the admission queue, the load queue, the large-write queue, two guards and a lock's queue. One missed copy would store another client's bytes. `SmallWrite` is a separate type, so nothing can queue it. It executes only if it succeeds at once, through the same methods for the condition, the timestamp and the CAS, and otherwise becomes a request. `SmallWriteTest` requires identical log entries from both forms.
@@ -81,13 +143,20 @@ gain at 40,000 writes/s is not the code's.
 **Each connection reuses its callbacks.** A reused one is old, so each store of a reference takes G1's write barrier. It therefore copies the response's
 numbers, and belongs to one connection, which it need not store again.
 
+**The rules take an interface, `Metadata`.** The record and the reusable view both implement it, so each rule is written once, and rare paths keep immutable objects.
+
+**A failed condition still reads the record.** The index could refuse a stale CAS alone, but [only a read compares the key](index-version-state.md#hash-collisions).
+
 **Entry arrays have a length, not padding.** Padding entries to size classes would have changed no signature, but it adds bytes to every WAL and link, and the disk limits the prototype.
 
 **The allocation test counts only the shards' steps.** Its first form measured the whole simulator: 21 KB to 6 MB per write, nearly all in the in-memory disks.
 
 ## What remains
 
-- A put or an import allocates its `Key`, its callback, the current and the new `DocumentMetadata`, and its response: about 1.2 KB per write. The rules would have to read a mutable view of the metadata.
-- An import looks its key up three times, in a warm slot: for the version, the attribute's name and the content's size.
-- Gets, deletes and writes that wait or fail share the batch and its index loads, but are objects. A delete reads the record, because a tombstone cannot inherit its attributes.
-- Storing records is the largest difference from the prototype among these stages. Half of it is the index's cache misses.
+- The scaled 38 µs are still over twice the prototype's. Only compression and cleaning are near it.
+- Every flush stores the backlog that is in flight, about 150 ms of writes on three replicas. That causes most of the backlog's bytes, and RocksDB takes two thirds of the
+  flush's time. Logged records count in full toward a flush, although they occupy no memory; rarer flushes would divide this cost.
+- A request allocates its `Key` and, with a CAS, its `Condition`: about 220 bytes per write. The lock table and the overlay take a `Key`.
+- An index change takes about 320 ns against the prototype's 120. Its slot is found through two objects, lies on small pages, and is journaled.
+- Deletes and writes that wait or fail are objects. Once one request waits for admission, the small writes behind it become objects too.
+- A get makes a `mincore` call before its read-index, and looks its key up three times.

@@ -3,6 +3,7 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.MetadataView;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -136,11 +137,13 @@ public final class IndexBenchmark {
         int[] sample =
                 new SplittableRandom().ints(SAMPLE_COUNT, 0, DOCUMENT_COUNT).toArray();
         long cachedCount = Arrays.stream(sample)
-                .filter(id -> getPartition(id).getDocuments().findCachedMetadata(createKey(id)) != null)
+                .filter(id -> getPartition(id).getDocuments().tryReadCachedMetadata(createKey(id), new MetadataView()))
                 .count();
         for (int documentId : Arrays.copyOf(sample, SAMPLE_COUNT / 100)) {
             var documents = getPartition(documentId).getDocuments();
-            DocumentMetadata cached = documents.findCachedMetadata(createKey(documentId));
+            var view = new MetadataView();
+            DocumentMetadata cached =
+                    documents.tryReadCachedMetadata(createKey(documentId), view) ? view.toMetadata() : null;
             Version stored = documents.getMetadata(createKey(documentId)).version();
             if (cached != null && !cached.version().equals(stored)) {
                 throw new AssertionError("wrong version state: cached=%s, stored=%s".formatted(cached, stored));
