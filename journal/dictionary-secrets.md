@@ -51,4 +51,7 @@ the cleaner's factor of about 1.7, that is 6 TB, or 2.3 to 4.7 MB/s over all 96 
 scans' rate of 1,000 documents a second per shard, so a pass over 15.6 million led documents takes 4.3 hours and adds a sixth to the peak's log entries.
 The registry never evicts a dictionary, which we estimate at 26 MB per year without a restart.
 
+On real processes, 21,000 documents and 126 conflict records of release 0.3.0 were upgraded. The idle nodes began to write 5 to 6 minutes later. After a
+restart the conflict log was unchanged, and `verify` found all replicas identical.
+
 **Not covered.** Garbage in a segment has no bounded lifetime of its own, although these rewrites empty the segments of compressed documents.

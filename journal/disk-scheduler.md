@@ -31,6 +31,17 @@ A block trace of 75 s of the cluster, before the log became the store, showed th
 | About 1 GB/s of discards | 3.1 to 8.7 |
 | The kernel's writeback of 0.4 to 1.3 GB/s. The nodes sync all that they write, so these were other programs' pages | 22 to 51 |
 
+## What delays a write every 30 to 40 s
+
+We first suspected the kernel's writeback, whose default period is 35 s. This machine's is 600 s, and the delay also occurs on an idle one.
+
+The period is that of the young collections: 1 GiB of eden at 5 KB per write. All nodes allocate at one rate, so the three of a site collected
+within 0.5 s of each other, in every cycle. The pauses took 46 to 85 ms in the first two cycles after the preload, and 8 to 27 ms later, on busy CPUs
+([`experiments/slow-syncs`](../experiments/slow-syncs)). A sync's measured time includes such a pause. That is a probable cause, and no proof: in that run,
+other programs' writes and discards caused the slowest seconds. The thread dump with which `profile.sh` starts and ends a step paused all nodes too, for up to 59 ms.
+
+The syncs of 1.0 to 1.7 s at full size remain unexplained. No sync in the trace exceeded 86 ms. A node now logs its background work around each commit of 500 ms.
+
 ## Design
 
 | Choice | Reason |
@@ -44,3 +55,22 @@ A block trace of 75 s of the cluster, before the log became the store, showed th
 | A busy node sorts no old segment | It would add an estimated 1.1 KB to each write |
 
 The log's preallocation and snapshots are only counted, so that the lower classes yield to them.
+
+## Disk bytes
+
+`benchmarks/profile.sh --profile production --aging 0`, with one load as the warm-up of the next, on the shared machine without pinning. Uniform keys, 37,500 writes/s,
+one run each. KB per write over six copies; the space is that of the segments and the log, over the live records.
+
+| Build | Documents | Writes per document | Imports | Syncs | Log | Flush | Cleaner | **Total** | Space |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| The log as the store | 2.1 million | 2 to 3 | 1.96 | 0.14 | 3.09 | 1.04 | 0.86 | **5.0** | 2.56 to 2.73 |
+| With the scheduler, recycled outputs, and a tolerance that no longer adds to 1.9 | 3.2 million | 4 to 5 | 1.87 | 0.14 | 3.13 | 1.07 | 0.91 | **5.1** | 2.25 to 2.29 |
+| The same, with aligned rounds | 2.1 million | 4 to 5 | 1.97 | 0.06 | 2.92 | 1.03 | 1.10 | **5.1** | 2.24 to 2.29 |
+
+About 0.6 GB of a node's space does not grow with its data: spare files, and collected ones that wait for a flush. Without that, the second row
+extrapolates to 1.99 for 8.4 million documents and 1.90 for 16.9 million. The scheduler's effect on latency was not measured, because the disk was shared.
+
+The aim of 4 KB is out of reach of the cleaner: the log and the flushes alone write that much. An import usually follows its put within one flush, so one index change for both might save 0.25 KB.
+
+In the last row's cluster, a cold get read 1.05 pages. Shards had 13 major faults in 120,000 gets, probably because the benchmark evicts a page within
+2 s, and so sometimes between its load and the confirmation of the leadership. Puts and imports after a restart read 0.04 pages per write, probably for the puts over tombstones.
