@@ -35,10 +35,10 @@ A block trace of 75 s of the cluster, before the log became the store, showed th
 
 We first suspected the kernel's writeback, whose default period is 35 s. This machine's is 600 s, and the delay also occurs on an idle one.
 
-The period is that of the young collections: 1 GiB of eden at 5 KB per write. All nodes allocate at one rate, so the three of a site collected
+The period is also that of the young collections: 1 GiB of eden at 5 KB per write. All nodes allocate at one rate, so the three of a site collected
 within 0.5 s of each other, in every cycle. The pauses took 46 to 85 ms in the first two cycles after the preload, and 8 to 27 ms later, on busy CPUs
-([`experiments/slow-syncs`](../experiments/slow-syncs)). A sync's measured time includes such a pause. That is a probable cause, and no proof: in that run,
-other programs' writes and discards caused the slowest seconds. The thread dump with which `profile.sh` starts and ends a step paused all nodes too, for up to 59 ms.
+([`experiments/slow-syncs`](../experiments/slow-syncs)). A sync's measured time includes such a pause. We took that for the cause. But the
+delay ended once the log became the store, as the last section shows, while the collections remain. So the flushes' copies or their cleaning are likelier, and the cause is unproven. The thread dump with which `profile.sh` starts and ends a step paused all nodes too, for up to 59 ms.
 
 The syncs of 1.0 to 1.7 s at full size remain unexplained. No sync in the trace exceeded 86 ms. A node now logs its background work around each commit of 500 ms.
 
@@ -68,9 +68,25 @@ one run each. KB per write over six copies; the space is that of the segments an
 | The same, with aligned rounds | 2.1 million | 4 to 5 | 1.97 | 0.06 | 2.92 | 1.03 | 1.10 | **5.1** | 2.24 to 2.29 |
 
 About 0.6 GB of a node's space does not grow with its data: spare files, and collected ones that wait for a flush. Without that, the second row
-extrapolates to 1.99 for 8.4 million documents and 1.90 for 16.9 million. The scheduler's effect on latency was not measured, because the disk was shared.
+extrapolates to 1.99 for 8.4 million documents and 1.90 for 16.9 million.
 
 The aim of 4 KB is out of reach of the cleaner: the log and the flushes alone write that much. An import usually follows its put within one flush, so one index change for both might save 0.25 KB.
 
 In the last row's cluster, a cold get read 1.05 pages. Shards had 13 major faults in 120,000 gets, probably because the benchmark evicts a page within
 2 s, and so sometimes between its load and the confirmation of the leadership. Puts and imports after a restart read 0.04 pages per write, probably for the puts over tombstones.
+
+## Latency
+
+An idle 32-core machine, the uniform profile at 40,000 writes/s for 70 s under `correlate.py`, 1.96 imports per write, three alternating runs. In both builds the log is the store.
+
+| | `DiskLimiter` | `DiskScheduler` |
+|---|---|---|
+| Write p50, ms | 4.2, 3.8, 3.6 | 4.0, 4.0, 4.1 |
+| Write p99, ms | 10.5, 8.7, 8.5 | 9.0, 9.3, 9.9 |
+| Write p99.9, ms | 21, 14, 14 | 15, 20, 22 |
+| Disk KB per write | 5.9, 5.7, 5.8 | 5.8, 5.8, 5.8 |
+
+**The scheduler gains no latency at this load,** and neither build has the periodic p99 of 20 to 50 ms. Saturation, a slow disk and an outage's compactions were not measured.
+
+The scheduler's four worst half seconds had discards of 55 to 75 MiB, although as many others with such discards were harmless. One suspect is new: the unused end of a recycled
+file is discarded at once when its segment is sealed. Truncating it in steps was not tried.
