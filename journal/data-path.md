@@ -68,6 +68,7 @@ gain at 40,000 writes/s is not the code's.
   flushed now waits for the loop's next flush. A client with one request at a time is never that fast.
 - **Allocation.** Callbacks took 200 bytes per write, and are now reused. The lookup of `_vv.version` after a failed import built a JSON factory of
   several kilobytes, 160 bytes per write. A feed reader that lags resized its chunk for each page, 220 bytes.
+  With these, the server module allocated 470 bytes per write at 40,000 writes/s instead of 1,110, 140 of them for keys.
 - **Wrong guess.** The profile's 100 to 160 bytes per write in `/metrics` looked like a sampling error. On a virtual thread, `BufferedWriter` starts
   small and grows by exactly each write, so one scrape allocated 8 MB.
 

@@ -9,6 +9,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.partition.api.AttributePath;
 import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.protocol.kv.KvHeader;
 import io.twinsite.protocol.kv.KvMagic;
@@ -22,7 +23,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies one connection's small puts and imports from the socket's buffer into batches. It takes only complete frames
+ * Copies one connection's gets, small puts and imports from the socket's buffer into batches. It takes only complete frames
  * that {@link RequestDecoder} would accept, and leaves that class every other frame and every error.
  */
 final class SmallWriteDecoder {
@@ -47,6 +48,9 @@ final class SmallWriteDecoder {
     boolean tryConsumeFrame(ByteBuf input, Principal principal) {
         var header = KvHeader.peekFrom(input);
         int opcode = header.opcode();
+        if (opcode == KvOpcode.GET) {
+            return tryConsumeGet(input, header, principal);
+        }
         boolean isImport = opcode == KvOpcode.MUTATE_IN;
         Condition conditionWithoutCas = isImport ? Condition.EXISTS : RequestDecoder.findPutCondition(opcode);
         if (conditionWithoutCas == null
@@ -110,6 +114,26 @@ final class SmallWriteDecoder {
         input.getBytes(index + idBytes, bytes);
         var key = new Key(collection, bytes);
         return key.getPartition(partitionCount) == partition ? key : null;
+    }
+
+    private boolean tryConsumeGet(ByteBuf input, KvHeader header, Principal principal) {
+        int frameBytes = KvHeader.SIZE_BYTES + header.keyLength();
+        if (header.magic() != KvMagic.REQUEST
+                || header.getBodyLength() != header.keyLength()
+                || !RequestDecoder.isDatatypeSupported(header.datatype())
+                || !principal.hasPermission(Permission.READ)
+                || !input.isReadable(frameBytes)) {
+            return false;
+        }
+        Key key = readKey(
+                input, input.readerIndex() + KvHeader.SIZE_BYTES, header.keyLength(), header.partitionOrStatus());
+        if (key == null || !dispatcher.getAccount().reserveIfAvailable(frameBytes + KvCall.PENDING_BYTES)) {
+            return false;
+        }
+        KvCall call = dispatcher.startCall(Stage.READ_REQUEST, KvOpcode.GET, header.opaque(), frameBytes);
+        dispatcher.getOpenBatch(header.partitionOrStatus()).addRequest(Request.Get.ofContent(key), call);
+        input.skipBytes(frameBytes);
+        return true;
     }
 
     /**

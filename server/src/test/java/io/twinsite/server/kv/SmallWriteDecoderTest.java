@@ -46,6 +46,7 @@ class SmallWriteDecoderTest {
             KvOpcode.MUTATE_IN,
             List.of(new PathSpec(PathSpec.UPSERT, PathSpec.FLAG_ATTRIBUTE, "_import", new byte[] {'1'})));
     private static final List<KvFrame> FRAMES = List.of(
+            KvFrame.createRequest(KvOpcode.GET, 0, 4, 0, NO_BYTES, KEY, NO_BYTES),
             KvFrame.createRequest(KvOpcode.UPSERT, 0, 1, 0, PUT_EXTRAS, KEY, new byte[] {1, 2}),
             new KvFrame(
                     KvMagic.FRAMED_REQUEST,
