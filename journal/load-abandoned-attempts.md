@@ -30,14 +30,25 @@ flags, and as superseded if not.
 An overwrite is conditional on what was read, so a delayed attempt replaces nothing. On a locked document, and after one CAS mismatch, it
 is unconditional, so it still loses to a lock's holder and cannot starve.
 
-**What is not fenced.** A delayed insert or unconditional write takes effect if a node executes it as leader after the resolution. The node must have kept or regained the leadership,
-and must have left the abandoned connection's requests unread until then.
+## Fencing
+
+A delayed insert or unconditional write could still take effect after the resolution, if its node kept or regained the leadership and had left it unread.
+Each leadership now has a random fence, which every attempt carries, and which the leader tests on arrival. After an unanswered attempt, the client revokes
+the fence before it reads the key. The leader confirms that after its earlier writes have committed. The partition's other attempts are refused, and repeated.
+
+| Option | Why not |
+|---|---|
+| Test on arrival that this site's vector entry is unchanged | A load could starve on a busy key, and two attempts could both join a lock's queue |
+| Drop the input of a connection that has been reset | The reset can be lost, and a stalled event loop may already have read the request |
+| A deadline in each attempt | Safety would depend on a clock, and each resolution would wait for it |
+
+A fenced put takes the general path instead of the batch of small writes; that cost was not measured. A site that runs 0.3.0 has no fences.
 
 **Cost.** Loads of 200,000 documents of 450 bytes into one warm cluster of 2 x 3 nodes, alternating with the client of 0.3.0, on a busy machine. The read
 adds 14 and 17% to the servers' CPU time for inserts (two pairs), and 28% for overwrites (one pair). The client's CPU time rose by 0 to 13%. A rerun sends no body for a key that exists.
 
 **Trials.** Two SIGKILLs during an insert of 300,000 lines left 52 writes unanswered, and a SIGSTOP during an overwrite left 55. Both loads counted every line
-once and exited with 0. An HTTP write waits 90 s for a paused leader, and stalls the load for that long. The trial also showed that `KvClient.connect` waited for ever for a paused node,
+once and exited with 0. An HTTP write waited 90 s for a paused leader; the client now abandons it once that node has left the map. The trial also showed that `KvClient.connect` waited for ever for a paused node,
 because its timer started only after the handshakes.
 
-**Tests.** `WriteResolverTest`, `LoadFailoverIT`.
+**Tests.** `WriteResolverTest`, `WriteFenceTest`, `WriteFencesTest`, `LoadFailoverIT`.

@@ -211,6 +211,10 @@ paths:
       - $ref: "#/components/parameters/Collection"
       - $ref: "#/components/parameters/IfMatch"
       - { name: If-None-Match, in: header, description: Requires an absent document., schema: { enum: ["*"] } }
+      - name: Write-Fence
+        in: header
+        description: A fence that the KV port has issued. Once it is revoked, the write is answered with 409 and has no effect.
+        schema: { type: string }
       - name: Leader-Only
         in: header
         description: With true, a node that does not lead the key's partition answers 503 instead of forwarding the write.
@@ -1176,6 +1180,7 @@ components:
             - request_timeout
             - lost_to_lock_holder
             - not_locked
+            - fenced
             - invalid_state
             - purged
             - not_retained

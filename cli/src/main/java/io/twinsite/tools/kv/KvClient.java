@@ -205,14 +205,15 @@ public final class KvClient implements AutoCloseable {
                 return;
             }
             handler.onAttempt();
-            connection.sendFrame(KvFrame.createRequest(
+            var frame = KvFrame.createRequest(
                     request.opcode(),
                     partition,
                     connection.registerRequest(this, deadlineNanos),
                     request.cas(),
                     request.extras(),
                     keyField,
-                    request.value()));
+                    request.value());
+            connection.sendFrame(request.fence() == 0 ? frame : frame.withFence(request.fence()));
         }
 
         private void onIdResponse(KvFrame response) {

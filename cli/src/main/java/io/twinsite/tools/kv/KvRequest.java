@@ -13,11 +13,25 @@ import java.util.List;
  * One operation on a document.
  *
  * @param cas the CAS or lock token that the operation requires; 0 for none
+ * @param fence the fence of a write; 0 for none
  */
-public record KvRequest(int opcode, Key key, long cas, byte[] extras, byte[] value) {
+public record KvRequest(int opcode, Key key, long cas, byte[] extras, byte[] value, long fence) {
 
     private static final byte[] WRITE_EXTRAS =
             ByteBuffer.allocate(2 * Integer.BYTES).putInt(Content.JSON_FLAGS).array();
+
+    public KvRequest(int opcode, Key key, long cas, byte[] extras, byte[] value) {
+        this(opcode, key, cas, extras, value, 0);
+    }
+
+    public KvRequest withFence(long newFence) {
+        return new KvRequest(opcode, key, cas, extras, value, newFence);
+    }
+
+    /** Only the key's bytes select the partition, so its collection need not exist. */
+    public static KvRequest ofRenewFence(Key key, long revokedFence) {
+        return new KvRequest(KvOpcode.RENEW_FENCE, new Key(key.getBytes()), revokedFence, NO_BYTES, NO_BYTES);
+    }
 
     public static KvRequest ofGet(Key key) {
         return new KvRequest(KvOpcode.GET, key, 0, NO_BYTES, NO_BYTES);

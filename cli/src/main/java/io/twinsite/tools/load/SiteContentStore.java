@@ -63,6 +63,7 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
     private final KvClient kvClient;
     private final ClusterFile cluster;
     private final byte[] stateSpecs;
+    private final WriteFences fences;
     private final Map<ClusterMap.Node, ApiClient> apiClients = new ConcurrentHashMap<>();
 
     SiteContentStore(ClusterFile cluster, String site) {
@@ -73,11 +74,16 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
                 Stream.of("_vv.vector." + site, "$queued_writes")
                         .map(path -> new PathSpec(PathSpec.GET, PathSpec.FLAG_ATTRIBUTE, path, KvFrame.NO_BYTES))
                         .toList());
+        this.fences = new WriteFences(kvClient.getClusterMap().leaderIndexes().length, this::renewFence);
+        var _ = eventLoops.scheduleWithFixedDelay(
+                this::closeClientsOfDeposedNodes, 0, RETRY_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     @Override
     public CompletableFuture<DocumentState> readState(Key key) {
-        return sendRead(new KvRequest(KvOpcode.LOOKUP_IN, key, 0, ACCESS_DELETED_EXTRAS, stateSpecs))
+        return fences.getFence(key)
+                .thenCompose(
+                        _ -> sendRead(new KvRequest(KvOpcode.LOOKUP_IN, key, 0, ACCESS_DELETED_EXTRAS, stateSpecs)))
                 .thenApply(response -> switch (response.partitionOrStatus()) {
                     case KvStatus.SUCCESS -> toState(DocumentState.Presence.LIVE, response);
                     case KvStatus.SUCCESS_DELETED -> toState(DocumentState.Presence.ABSENT, response);
@@ -103,9 +109,13 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
         KvRequest request = write.content().userAttributes().equals(Attributes.EMPTY)
                 ? toKvRequest(write)
                 : toInsertWithAttributes(write);
-        return request != null
-                ? kvClient.submitRequest(request, REQUEST_TIMEOUT).thenApply(SiteContentStore::toOutcome)
-                : CompletableFuture.supplyAsync(() -> sendHttpRequest(write.key(), toHttpRequest(write)), httpExecutor);
+        return fences.sendAttempt(
+                write.key(),
+                fence -> request != null
+                        ? kvClient.submitRequest(request.withFence(fence), REQUEST_TIMEOUT)
+                                .thenApply(SiteContentStore::toOutcome)
+                        : CompletableFuture.supplyAsync(
+                                () -> sendHttpRequest(write.key(), toHttpRequest(write, fence)), httpExecutor));
     }
 
     @Override
@@ -114,6 +124,26 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
         apiClients.values().forEach(ApiClient::close);
         httpExecutor.shutdownNow();
         var _ = eventLoops.shutdownGracefully();
+    }
+
+    private CompletableFuture<Long> renewFence(Key key, long revokedFence) {
+        return sendRead(KvRequest.ofRenewFence(key, revokedFence))
+                .thenApply(response -> switch (response.partitionOrStatus()) {
+                    case KvStatus.SUCCESS -> response.cas();
+                    // The site runs release 0.3.0.
+                    case KvStatus.UNKNOWN_COMMAND -> WriteFences.NO_FENCE;
+                    default -> throw new ToolException(describeResponse(response));
+                });
+    }
+
+    /** A paused node keeps its connections open, but leaves the map with its last partition. */
+    private void closeClientsOfDeposedNodes() {
+        List<ClusterMap.Node> nodes = kvClient.getClusterMap().nodes();
+        apiClients.forEach((node, client) -> {
+            if (!nodes.contains(node) && apiClients.remove(node, client)) {
+                client.close();
+            }
+        });
     }
 
     private CompletableFuture<KvFrame> sendRead(KvRequest request) {
@@ -190,18 +220,20 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
                 switch (status) {
                     case KvStatus.EXISTS, KvStatus.NOT_FOUND -> WriteOutcome.Status.REJECTED;
                     case KvStatus.TOO_LARGE -> WriteOutcome.Status.TOO_LARGE;
+                    case KvStatus.FENCED -> WriteOutcome.Status.FENCED;
                     case KvStatus.AMBIGUOUS -> WriteOutcome.Status.AMBIGUOUS;
                     default -> WriteOutcome.Status.FAILED;
                 },
                 describeResponse(response));
     }
 
-    private static ApiRequest toHttpRequest(ContentWrite write) {
+    private static ApiRequest toHttpRequest(ContentWrite write, long fence) {
         var body = new ByteWriter();
         body.writeByte(PartitionPage.FORMAT_VERSION);
         write.content().writeTo(body);
         var request = ApiRequest.ofKey("PUT", ApiPaths.CONTENT, write.key())
                 .setHeader(ApiHeaders.LEADER_ONLY, "true")
+                .setHeader(ApiHeaders.WRITE_FENCE, Long.toUnsignedString(fence))
                 .setBody(body.toByteArray());
         return switch (write.mode()) {
             case INSERT -> request.setHeader("If-None-Match", "*");
@@ -250,6 +282,7 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
         return switch (code) {
             case PRECONDITION_FAILED, LOST_TO_LOCK_HOLDER -> WriteOutcome.Status.REJECTED;
             case TOO_LARGE -> WriteOutcome.Status.TOO_LARGE;
+            case FENCED -> WriteOutcome.Status.FENCED;
             case AMBIGUOUS -> WriteOutcome.Status.AMBIGUOUS;
             default -> WriteOutcome.Status.FAILED;
         };

@@ -13,6 +13,8 @@ public record WriteOutcome(Status status, String detail, boolean hadUnansweredAt
         SUPERSEDED,
         /** The document would exceed a limit, as its attributes can together with the site's local ones. */
         TOO_LARGE,
+        /** A single attempt had no effect, because its fence was revoked. */
+        FENCED,
         AMBIGUOUS,
         FAILED
     }

@@ -64,6 +64,7 @@ final class PartitionLeader {
             "too many requests for the partition are in progress: active_requests=%1$d, limit=%1$d"
                     .formatted(ResourceLimits.MAX_ACTIVE_REQUESTS_PER_PARTITION));
 
+    private final WriteFence writeFence = new WriteFence();
     private final ShardContext context;
     private final LeaderState state;
     private final Replies replies;
@@ -187,7 +188,9 @@ final class PartitionLeader {
             callback.accept(refusal);
             return;
         }
-        if (hooks.interceptRequest(request, callback) || rangeGuard.interceptRequest(request, callback)) {
+        // A fence depends on no document.
+        if (!(request instanceof Request.RenewFence)
+                && (hooks.interceptRequest(request, callback) || rangeGuard.interceptRequest(request, callback))) {
             return;
         }
         state.limitEntrySize();
@@ -250,6 +253,7 @@ final class PartitionLeader {
                 locks.lockDocument(lock, callback);
             }
             case Request.Unlock unlock -> replies.sendResult(callback, locks.unlockDocument(unlock));
+            case Request.RenewFence renewal -> replies.sendConfirmed(callback, writeFence.renewFence(renewal));
         }
     }
 
@@ -300,6 +304,9 @@ final class PartitionLeader {
         var failure = RequestValidator.validateRequest(request);
         if (failure == null) {
             failure = RequestValidator.validateClusterVersion(request, context.getClusterVersion());
+        }
+        if (failure == null) {
+            failure = writeFence.findRefusal(request);
         }
         if (failure != null) {
             return failure;

@@ -13,6 +13,9 @@ public final class ApiHeaders {
     /** With {@code true}, a node that does not lead the partition refuses a content write instead of forwarding it. */
     public static final String LEADER_ONLY = "Leader-Only";
 
+    /** The fence of a content write, in unsigned decimal, as the KV port has issued it. */
+    public static final String WRITE_FENCE = "Write-Fence";
+
     public static final String PREFER = "Prefer";
     public static final String PREFERENCE_APPLIED = "Preference-Applied";
     public static final String RESPOND_ASYNC = "respond-async";

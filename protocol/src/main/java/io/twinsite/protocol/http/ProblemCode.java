@@ -12,6 +12,7 @@ public enum ProblemCode {
     /** The deferred write lost to the lock holder's write and is in the conflict log. */
     LOST_TO_LOCK_HOLDER(409),
     NOT_LOCKED(409),
+    FENCED(409),
     /** The request is well formed, but the current state does not allow it. */
     INVALID_STATE(409),
     /** The records that the answer depends on were purged. */

@@ -1,6 +1,7 @@
 package io.twinsite.protocol.kv;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 
 /**
  * One request, response or server push.
@@ -28,9 +29,22 @@ public record KvFrame(
     /** The CAS that a read of a locked document reports. */
     public static final long LOCKED_CAS = -1L;
 
+    /** The ID and the length of the framing item that holds a write's fence. */
+    public static final byte FENCE_ITEM = (byte) 0xe8;
+
     public static KvFrame createRequest(
             int opcode, int partition, int opaque, long cas, byte[] extras, byte[] key, byte[] value) {
         return new KvFrame(KvMagic.REQUEST, opcode, DATATYPE_RAW, partition, opaque, cas, NO_BYTES, extras, key, value);
+    }
+
+    /** Returns this request with {@code fence} as its only framing item. */
+    public KvFrame withFence(long fence) {
+        byte[] item = ByteBuffer.allocate(1 + Long.BYTES)
+                .put(FENCE_ITEM)
+                .putLong(fence)
+                .array();
+        return new KvFrame(
+                KvMagic.FRAMED_REQUEST, opcode, datatype, partitionOrStatus, opaque, cas, item, extras, key, value);
     }
 
     @Override

@@ -60,6 +60,11 @@ public final class KvOpcode {
     public static final int GET_COLLECTION_MANIFEST = 0xba;
     /** The value is {@code SCOPE.COLLECTION}. Response extras: the manifest's revision (8 bytes), the ID (4 bytes). */
     public static final int GET_COLLECTION_ID = 0xbb;
+    /**
+     * Twinsite's own. The key is any of the partition, the request's CAS is the fence to revoke or 0, and the response's CAS
+     * is the current fence. A write names a fence in the framing item {@link KvFrame#FENCE_ITEM}.
+     */
+    public static final int RENEW_FENCE = 0xef;
 
     public static final int GET_ERROR_MAP = 0xfe;
 

@@ -65,5 +65,8 @@ public final class KvStatus {
      */
     public static final int DATA_LOST = 0x7e84;
 
+    /** The write had no effect, because its fence is not current; see {@link KvOpcode#RENEW_FENCE}. */
+    public static final int FENCED = 0x7e85;
+
     private KvStatus() {}
 }

@@ -8,6 +8,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.partition.api.Condition;
+import io.twinsite.partition.api.Request;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.scan.PartitionPage;
@@ -15,6 +16,7 @@ import io.twinsite.server.gateway.DocumentGateway;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
+import io.twinsite.server.http.Parameters;
 import io.twinsite.server.http.Route;
 import io.twinsite.server.security.Permission;
 import java.util.List;
@@ -38,7 +40,10 @@ final class ContentRoutes {
         Key key = request.parameters().getKey();
         Content content = decodeContent(request.body());
         Condition condition = DocumentHeaders.findCondition(request).orElse(Condition.NONE);
-        var write = ContentWrites.createWrite(key, content, condition);
+        long fence = request.findHeader(ApiHeaders.WRITE_FENCE)
+                .map(value -> Parameters.parseValue(ApiHeaders.WRITE_FENCE, value, Long::parseUnsignedLong))
+                .orElse(Request.RenewFence.NO_FENCE);
+        var write = ContentWrites.createWrite(key, content, condition).withFence(fence);
         String leaderOnly = request.findHeader(ApiHeaders.LEADER_ONLY).orElse("false");
         return switch (leaderOnly) {
             case "false" -> StoreResponses.executeWrite(documents, request, write, true);

@@ -81,6 +81,7 @@ final class StoreResponses {
             case DATA_LOST -> ProblemCode.DATA_LOST;
             case TOO_LARGE -> ProblemCode.TOO_LARGE;
             case FORBIDDEN -> ProblemCode.FORBIDDEN;
+            case FENCED -> ProblemCode.FENCED;
             case PATH_EXISTS, PATH_MISMATCH -> ProblemCode.INVALID_STATE;
             case INVALID,
                     PATH_INVALID,

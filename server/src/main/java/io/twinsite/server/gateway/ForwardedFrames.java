@@ -56,7 +56,8 @@ final class ForwardedFrames {
                     Condition condition,
                     boolean isAsync,
                     Expiry(long millis, boolean relative, boolean preserving),
-                    boolean returnsDocument) -> {
+                    boolean returnsDocument,
+                    long fence) -> {
                 writer.writeByte(PUT_TAG);
                 key.writeTo(writer);
                 writer.writeInt(flags);
@@ -68,6 +69,7 @@ final class ForwardedFrames {
                 writer.writeBoolean(relative);
                 writer.writeBoolean(preserving);
                 writer.writeBoolean(returnsDocument);
+                writer.writeLong(fence);
             }
             case Request.Get(Key key, boolean includeBody, boolean omitsAttributes) -> {
                 writer.writeByte(GET_TAG);
@@ -89,7 +91,8 @@ final class ForwardedFrames {
                         new Condition(CONDITION_KINDS.get(reader.readByte()), reader.readLong()),
                         reader.readBoolean(),
                         new Expiry(reader.readVarLong(), reader.readBoolean(), reader.readBoolean()),
-                        reader.readBoolean());
+                        reader.readBoolean(),
+                        reader.readLong());
             case GET_TAG -> new Request.Get(Key.readFrom(reader), reader.readBoolean(), reader.readBoolean());
             default -> readGeneralForm(reader, tag, Request.class);
         };

@@ -29,6 +29,7 @@ final class LocalBatch {
                 && write.update() instanceof Update.Put(int flags, byte[] body)
                 && !write.replyWhenQueued()
                 && !write.expiry().preserving()
+                && write.fence() == Request.RenewFence.NO_FENCE
                 && body.length <= SmallWrite.MAX_VALUE_BYTES) {
             batch.getValues().writeRaw(body, 0, body.length);
             SmallWrite smallWrite = batch.addSmallWrite(write.key(), callback);

@@ -1,6 +1,9 @@
 package io.twinsite.server.kv;
 
+import io.twinsite.partition.api.Request;
+import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvStatus;
+import java.nio.ByteBuffer;
 
 /** Parses a request's framing. Each item starts with its ID and its length, four bits each. */
 final class FramingItems {
@@ -21,16 +24,26 @@ final class FramingItems {
         boolean preservesExpiry = false;
         for (int offset = 0; offset < framing.length; offset += getItemBytes(framing[offset])) {
             byte item = framing[offset];
-            if (!((mayPreserve && item == PRESERVE_EXPIRY) || isDurability(item))
+            if (!((mayPreserve && (item == PRESERVE_EXPIRY || item == KvFrame.FENCE_ITEM)) || isDurability(item))
                     || offset + getItemBytes(item) > framing.length) {
                 throw new RefusedException(
                         KvStatus.NOT_SUPPORTED,
-                        "framing may hold only a durability requirement, and preserveExpiry for a write of a body: first_byte=0x%02x, framing_bytes=%d"
+                        "framing may hold only a durability requirement, and preserveExpiry or a fence for a write of a body: first_byte=0x%02x, framing_bytes=%d"
                                 .formatted(item, framing.length));
             }
             preservesExpiry |= item == PRESERVE_EXPIRY;
         }
         return preservesExpiry;
+    }
+
+    /** {@code framing} must have passed {@link #parsePreservesExpiry}. */
+    static long findFence(byte[] framing) {
+        for (int offset = 0; offset < framing.length; offset += getItemBytes(framing[offset])) {
+            if (framing[offset] == KvFrame.FENCE_ITEM) {
+                return ByteBuffer.wrap(framing).getLong(offset + 1);
+            }
+        }
+        return Request.RenewFence.NO_FENCE;
     }
 
     private static boolean isDurability(byte firstByte) {

@@ -13,6 +13,7 @@ import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.server.security.Permission;
 import io.twinsite.server.security.Principal;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and authorizes a document command, and translates it into a store request. */
@@ -46,7 +47,13 @@ final class RequestDecoder {
             var lookup = PathLookup.decodeLookup(frame);
             return new Command(new Request.Get(key, lookup.includesBody()), lookup);
         }
-        return new Command(decodeRequest(frame, key, principal, preservesExpiry), null);
+        Request request = decodeRequest(frame, key, principal, preservesExpiry);
+        long fence = FramingItems.findFence(frame.framing());
+        return new Command(
+                fence != Request.RenewFence.NO_FENCE && request instanceof Request.Write write
+                        ? write.withFence(fence)
+                        : request,
+                null);
     }
 
     static void requirePermission(Principal principal, Permission permission) {
@@ -61,7 +68,7 @@ final class RequestDecoder {
             case KvOpcode.MUTATE_IN -> Permission.IMPORT;
             case KvOpcode.UPSERT, KvOpcode.INSERT, KvOpcode.REPLACE, KvOpcode.REMOVE -> Permission.WRITE;
             case KvOpcode.INCREMENT, KvOpcode.DECREMENT, KvOpcode.GET_AND_LOCK, KvOpcode.UNLOCK -> Permission.WRITE;
-            case KvOpcode.TOUCH, KvOpcode.GET_AND_TOUCH -> Permission.WRITE;
+            case KvOpcode.TOUCH, KvOpcode.GET_AND_TOUCH, KvOpcode.RENEW_FENCE -> Permission.WRITE;
             default -> null;
         };
     }
@@ -87,6 +94,11 @@ final class RequestDecoder {
             case KvOpcode.REMOVE -> {
                 requireOnlyExtras(frame, 0);
                 yield new Request.Write(key, new Update.Delete(), selectCondition(frame.cas(), Condition.EXISTS));
+            }
+            case KvOpcode.RENEW_FENCE -> {
+                requireOnlyExtras(frame, 0);
+                yield new Request.RenewFence(
+                        key, frame.cas(), ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
             }
             case KvOpcode.UNLOCK -> {
                 requireOnlyExtras(frame, 0);

@@ -40,6 +40,7 @@ record ResponseEncoder(ReplyFactory reply, @Nullable PathLookup lookup, Response
                         : lookup.createResponse(reply, found, selectVisibleCas(found), options.isJavaSdk());
             case Response.Failure failure -> encodeFailure(failure);
             case Response.LockGranted lock -> encodeDocument(lock.document(), lock.token());
+            case Response.Fence fence -> reply.createResponse(KvStatus.SUCCESS, fence.value(), NO_BYTES, NO_BYTES);
             case Response.Unlocked _ -> reply.createResponse(KvStatus.SUCCESS);
             default -> throw new IllegalStateException("no KV command has this response: response=" + response);
         };
@@ -154,6 +155,7 @@ record ResponseEncoder(ReplyFactory reply, @Nullable PathLookup lookup, Response
             case EXISTS, CAS_MISMATCH, LOST_TO_HOLDER -> KvStatus.EXISTS;
             case LOCKED -> KvStatus.LOCKED;
             case NOT_LOCKED -> KvStatus.NOT_LOCKED;
+            case FENCED -> KvStatus.FENCED;
             case NOT_LEADER -> KvStatus.NOT_MY_PARTITION;
             case AMBIGUOUS -> KvStatus.AMBIGUOUS;
             case OVERLOADED, DISK_FULL -> KvStatus.TEMPORARY_FAILURE;

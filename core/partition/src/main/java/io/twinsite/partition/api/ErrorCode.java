@@ -13,6 +13,8 @@ public enum ErrorCode {
     NOT_LOCKED,
     /** A deferred write lost to the lock holder's write, and is in the conflict log. */
     LOST_TO_HOLDER,
+    /** The write carried a fence that has been revoked, or that another leader issued. */
+    FENCED,
     /** This replica is not the leader; the request may be retried at the leader. */
     NOT_LEADER,
     /** Leadership was lost after the request was accepted; it may still take effect. */

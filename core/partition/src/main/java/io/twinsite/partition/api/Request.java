@@ -30,6 +30,7 @@ public sealed interface Request {
      *
      * @param replyWhenQueued whether a deferred write is answered with {@link Response.Queued} instead
      * @param returnsDocument whether a success is answered with {@link Response.Found} instead, as of the write's commit
+     * @param fence unless it is {@link RenewFence#NO_FENCE}, the write fails on arrival if its leader has another fence
      */
     record Write(
             Key key,
@@ -37,10 +38,21 @@ public sealed interface Request {
             Condition condition,
             boolean replyWhenQueued,
             Expiry expiry,
-            boolean returnsDocument)
+            boolean returnsDocument,
+            long fence)
             implements Request {
         public Write {
             expiry = expiry == null ? Expiry.getDefault(update) : expiry;
+        }
+
+        public Write(
+                Key key,
+                Update update,
+                Condition condition,
+                boolean replyWhenQueued,
+                Expiry expiry,
+                boolean returnsDocument) {
+            this(key, update, condition, replyWhenQueued, expiry, returnsDocument, RenewFence.NO_FENCE);
         }
 
         /** A put removes the expiry time, and an update that {@linkplain Update#keepsContent keeps content} keeps it. */
@@ -58,15 +70,19 @@ public sealed interface Request {
         }
 
         public Write withExpiry(Expiry newExpiry) {
-            return new Write(key, update, condition, replyWhenQueued, newExpiry, returnsDocument);
+            return new Write(key, update, condition, replyWhenQueued, newExpiry, returnsDocument, fence);
         }
 
         public Write withUpdate(Update newUpdate) {
-            return new Write(key, newUpdate, condition, replyWhenQueued, expiry, returnsDocument);
+            return new Write(key, newUpdate, condition, replyWhenQueued, expiry, returnsDocument, fence);
         }
 
         public Write withCondition(Condition newCondition) {
-            return new Write(key, update, newCondition, replyWhenQueued, expiry, returnsDocument);
+            return new Write(key, update, newCondition, replyWhenQueued, expiry, returnsDocument, fence);
+        }
+
+        public Write withFence(long newFence) {
+            return new Write(key, update, condition, replyWhenQueued, expiry, returnsDocument, newFence);
         }
 
         /** Returns whether the expiry is that of a write that names none. */
@@ -99,6 +115,16 @@ public sealed interface Request {
         public Lock(Key key, long durationMillis) {
             this(key, durationMillis, Condition.NONE);
         }
+    }
+
+    /**
+     * Reads the write fence of the partition of {@code key}. Answered with {@link Response.Fence}, after which every write
+     * that carries {@code revokedFence} is committed or can never take effect. A fence ends with its leadership.
+     *
+     * @param newFence a random value, which becomes the fence if the leader has none or has {@code revokedFence}
+     */
+    record RenewFence(Key key, long revokedFence, long newFence) implements Request {
+        public static final long NO_FENCE = 0;
     }
 
     /** Releases a lock. Answered with {@link Response.Unlocked}. */

@@ -63,6 +63,9 @@ public sealed interface Response {
     /** A committed lock, with the document that it protects. */
     record LockGranted(long token, Document document) implements Response {}
 
+    /** The value that the partition's leader requires of a fenced write. */
+    record Fence(long value) implements Response {}
+
     /** A committed release. */
     record Unlocked() implements Response {}
 

@@ -89,7 +89,7 @@ public final class LockManager {
                 write.condition().hasLockToken()
                         && isHeldBy(write.key(), write.condition().cas());
             case Request.Unlock unlock -> isHeldBy(unlock.key(), unlock.token());
-            case Request.Get _, Request.Lock _ -> false;
+            case Request.Get _, Request.Lock _, Request.RenewFence _ -> false;
         };
     }
 
