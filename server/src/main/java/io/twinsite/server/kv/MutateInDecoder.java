@@ -28,8 +28,10 @@ final class MutateInDecoder {
     static Request decodeMutation(KvFrame frame, Key key, Principal principal, boolean preservesExpiry) {
         var extras = new ByteReader(frame.extras());
         int expiry = frame.extras().length >= Integer.BYTES ? extras.readInt() : KvExpiry.NONE;
-        return decodeWrite(frame, key, principal, readStoreCondition(extras))
-                .withExpiry(KvExpiry.decodeExpiry(expiry, preservesExpiry));
+        Request.Write write = decodeWrite(frame, key, principal, readStoreCondition(extras));
+        // An import keeps the time, as it does on the path of small writes.
+        boolean isPlainImport = expiry == KvExpiry.NONE && ResponseEncoder.namesOnlyLocalAttributes(write);
+        return write.withExpiry(KvExpiry.decodeExpiry(expiry, preservesExpiry || isPlainImport));
     }
 
     private static Request.Write decodeWrite(KvFrame frame, Key key, Principal principal, Condition storeCondition) {
