@@ -62,8 +62,22 @@ The goal was half of the packets and half of the syncs. **The syncs miss it.** 2
 is 238, or 0.48 per write, so half would need a period of about 5.5 ms, which the service level does not allow. The measured 330 mean that many periods had two. We suppose that rounds arrived after
 the 0.5 ms, since 48 shards wake together on 24 CPUs. The wait now adapts to the arrivals.
 
+## What remains at 40,000 writes/s
+
+One run each of 1fb6315b and 0.3.0, on a machine with a load average of 60, with a profiler attached: 139 against 221 µs, of which the compilers took 14 and 24. The goal was half.
+Write p99 was 13 against 28 ms, so neither met the service level there. 32 synchronous clients per site got 20,800 against 22,200 writes/s, 6 s after the load began.
+
+In a profile of the first aligned build, sockets, wake-ups and the WAL thread were a quarter of the time, and Raft's own code about 3%. Compression took 9 µs, twice its cost with warm caches, the index of the
+six copies 10, and the cleaner 7. Raft, the WAL and the peer transport allocated 400 bytes per write.
+
+These changes were not timed by themselves: a request for another shard no longer wakes it before its round (such wake-ups were 2.6% of the profile), followers apply
+between rounds, the third copy waits 60 ms instead of 20, and the other site's clocks are probed in rotation. The replica layout and the shard count are unchanged.
+A node's three replica sets share no peer, so one prompt follower can serve only a third of its partitions.
+
 ## What else we learned
 
+- **The probe rarely mistakes an open load.** In 504 cycles at 24,000 writes/s on a busy machine, the average score was 0.07 with a deviation of 0.29, and 4.2% of the requests were unpaced, 3.1 points of them
+  by design. Hysteresis could have saved one point, and would have delayed the detection of a closed loop by 1.5 s.
 - **A period of exactly 4 ms blinded the profiler,** which samples on the kernel's 4 ms tick. Compression vanished from the profile, and the compilers had 29%. The period is 2^22 ns.
 - **The compilers' time is warm-up, not repeated deoptimization.** From 50 to 110 s after a node's start, C2 compiled 970 different methods 1,048 times, with 160 deoptimizations.
   Code that runs once per tick reaches the threshold only then. Its time falls from about 30 to under 10 µs per write in the first minute of load.

@@ -1,6 +1,6 @@
 # Batching by load
 
-Release 0.3.0 sent every entry to both followers at once, and synced and acknowledged it at once, whether or not a client waited. At full size a turn handled 3.3 client writes, and twice the load took an eighth more CPU. [The small-write path](hot-path.md) had tried pauses and delayed proposals one at a time, judged them by p99, and dropped them. This time they were built together. [Architecture](../docs/architecture.md#batching) has the resulting rules.
+Release 0.3.0 sent every entry to both followers at once, and synced and acknowledged it at once, whether or not a client waited. At full size a turn handled 3.3 client writes, and twice the load took an eighth more CPU. [The small-write path](hot-path.md) had tried pauses and delayed proposals one at a time, judged them by p99, and dropped them. This time they were built together. [Aligned rounds](aligned-rounds.md) later replaced the rule for pacing.
 
 All runs used one 32-core virtual machine with one disk. Unless stated: the uniform profile of `benchmarks/profile.sh`, 2 x 3 nodes on 12 CPUs, 40,000 writes/s over both sites, 1.8 imports per write. Costs are per client write, and the CPU time of the variants excludes the compilers.
 
