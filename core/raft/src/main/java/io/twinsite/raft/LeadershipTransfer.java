@@ -50,7 +50,7 @@ final class LeadershipTransfer {
 
     /** Starts a transfer to the first eligible voter that passes {@code isCandidate}, unless one failed recently. */
     void startTransferToAny(Predicate<Peer> isCandidate) {
-        if (shard.getNowMillis() < nextAttemptMillis || shard.transferAllowance <= 0) {
+        if (shard.getNowMillis() < nextAttemptMillis || !shard.automaticTransfers.isAvailable()) {
             return;
         }
         Optional<Integer> successorId = Arrays.stream(followers.getVoters())
@@ -58,7 +58,7 @@ final class LeadershipTransfer {
                 .map(voter -> voter.peer.nodeId)
                 .min(Election.createSuccessionOrder(replica));
         if (successorId.isPresent() && startTransfer(successorId.get())) {
-            shard.transferAllowance--;
+            shard.automaticTransfers.acquire(1);
         }
     }
 

@@ -20,7 +20,6 @@ final class RaftContext implements LinkHost {
     /** The idle arrays of entries may take this fraction of the size of the entry cache. */
     private static final int IDLE_PAYLOAD_DIVISOR = 4;
 
-    private static final long TICK_MILLIS = 10;
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long MILLIS_PER_SECOND = 1_000;
 
@@ -51,9 +50,7 @@ final class RaftContext implements LinkHost {
     final Budget snapshotBytes;
     final Budget snapshotExports;
     final Budget snapshotImports;
-
-    /** The number of transfers that may still start by themselves in this tick. */
-    long transferAllowance = LeadershipTransfer.MAX_STARTS_PER_TICK;
+    final Budget automaticTransfers = new Budget(LeadershipTransfer.MAX_STARTS_PER_TICK);
 
     final ReturnPacer returnPacer;
     final ShardScheduler scheduler;
@@ -155,12 +152,10 @@ final class RaftContext implements LinkHost {
     void advanceTime() {
         long tickMillis = clock.getMonotonicNanos() / NANOS_PER_MILLI;
         long elapsedMillis = Math.min(tickMillis - lastTickMillis, settings.getHeartbeatIntervalMillis());
-        // A node that hands over because of its pauses makes up for the ticks that it has missed.
-        long tickCount = isEligibleByHost ? 1 : Math.max(1, (tickMillis - lastTickMillis) / TICK_MILLIS);
-        transferAllowance = tickCount * LeadershipTransfer.MAX_STARTS_PER_TICK;
         lastTickMillis = tickMillis;
         nowMillis += elapsedMillis;
         snapshotBytes.release(getSnapshotBytes(elapsedMillis));
+        automaticTransfers.release(LeadershipTransfer.MAX_STARTS_PER_TICK);
     }
 
     long createSnapshotId() {

@@ -116,19 +116,6 @@ class LeadershipTest {
     }
 
     @Test
-    void handsOverAllGroupsBetweenTwoPauses() {
-        var largeCluster = SimulatedCluster.startConverged(3, RaftSettings.createDefault(3 * 170));
-        SimulatedNode node = largeCluster.getNode(1);
-        node.raft.setLeadershipEligible(false);
-        largeCluster.loop.advanceTime(20);
-        node.pauseProcess(350);
-
-        largeCluster.loop.advanceTime(350 + 150);
-
-        assertThat(largeCluster.getGroupIds().map(largeCluster::findLeaderId)).containsOnly(2, 3);
-    }
-
-    @Test
     void returnsLeadershipToResumedNodeWhileOtherGroupsCatchUp() {
         var slowCluster = SimulatedCluster.startConverged(3, new RaftSettings(3, 500, 20_000, 50_000, 256, 1, 10_000));
         slowCluster.loop.advanceTime(5_000);
