@@ -33,6 +33,11 @@ take 600 ms. A lock's release waited behind an entry of 1 KiB fragments, and a q
 overlap during a handover, and one more per 12 ms of the shard's average turn. The commit time is no usable signal, because a disk
 or link that is short of bandwidth lengthens it too.
 
+With real processes, 1,024 partitions and the 0.9 s, one run each moved the leaderships within 2.5 s for slow syncs and for a slow network, sampled once a second.
+A node that was stopped for 400 ms of every 500 took 4.5 s, at four transfers per tick; its longest write took 459 ms. None had an unknown outcome. Letting
+it make up for its missed ticks (e4e1b18b) gave 2.5 s, but 877 unknown outcomes, on a busier machine. A comparison at a load average of 120 could not tell whether the
+burst caused them, so it was reverted.
+
 ## Results
 
 One run each of 8cad2b63: 2 x 3 nodes on one busy machine, 1,024 partitions, 1,000 writes/s per site, emulated faults. The status is sampled once a second.
