@@ -64,8 +64,21 @@ the 0.5 ms, since 48 shards wake together on 24 CPUs. The wait now adapts to the
 
 ## What remains at 40,000 writes/s
 
-One run each of 1fb6315b and 0.3.0, on a machine with a load average of 60, with a profiler attached: 139 against 221 µs, of which the compilers took 14 and 24. The goal was half.
-Write p99 was 13 against 28 ms, so neither met the service level there. 32 synchronous clients per site got 20,800 against 22,200 writes/s, 6 s after the load began.
+Three alternating runs on the idle machine, after a saturated step. 2eb7f80e also has the log as the store and a faster data path.
+
+| | 0.3.0 | 2eb7f80e |
+|---|--:|--:|
+| CPU µs, of which compilers | 239 (22) / 246 (18) / 243 (13) | 141 (18) / 165 (16) / 129 (12) |
+| Syncs | 0.15 / 0.25 / 0.24 | 0.073 / 0.089 / 0.070 |
+| Packets | 2.2 / 2.5 / 2.5 | 0.32 / 0.35 / 0.33 |
+| Write p50, ms | 4.0 / 2.5 / 2.5 | 4.8 / 5.3 / 4.7 |
+| Write p99, ms | 73 / 13 / 50 | 8.9 / 9.9 / 8.5 |
+| Lag p99, ms | 118 / 57 / 86 | 68 / 70 / 68 |
+
+The medians' ratio is 0.58, within the service level, and **the goal of half is missed**. A longer period does not fit into the 10 ms. Always pacing gave 0.25 packets, and
+the probe's own slot explains only 0.28, so a few percent of the time may be unpaced by mistake.
+
+Synchronous clients were compared with 0.3.0 only once, at a load average of 60 and 6 s after the load began: 32 per site got 20,800 against 22,200 writes/s.
 
 In a profile of the first aligned build, sockets, wake-ups and the WAL thread were a quarter of the time, and Raft's own code about 3%. Compression took 9 µs, twice its cost with warm caches, the index of the
 six copies 10, and the cleaner 7. Raft, the WAL and the peer transport allocated 400 bytes per write.

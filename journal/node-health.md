@@ -35,8 +35,8 @@ or link that is short of bandwidth lengthens it too.
 
 With real processes, 1,024 partitions and the 0.9 s, one run each moved the leaderships within 2.5 s for slow syncs and for a slow network, sampled once a second.
 A node that was stopped for 400 ms of every 500 took 4.5 s, at four transfers per tick; its longest write took 459 ms. None had an unknown outcome. Letting
-it make up for its missed ticks (e4e1b18b) gave 2.5 s, but 877 unknown outcomes, on a busier machine. A comparison at a load average of 120 could not tell whether the
-burst caused them, so it was reverted.
+it make up for its missed ticks (e4e1b18b) gave 2.5 s, but 877 unknown outcomes, on a busier machine. Three more pairs ran at a load average of about 120. The first was overloaded
+before its fault, and the others had no unknown outcome with either build. The cause is therefore unknown, and the change was reverted.
 
 ## Results
 
