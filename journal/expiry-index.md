@@ -48,8 +48,10 @@ Not measured: 100 million documents, records that are not in the page cache, and
 ## Other decisions
 
 - An expiry is a `delete` line with `expired` in the HTTP feed, so that existing consumers remove their copies unchanged.
-- `getAndTouch` is a write followed by a read of the committed state. A queued one would otherwise have to carry a body of up
-  to 20 MiB to another node after a failover. If the leader changes between the two, the client repeats the touch.
+- `getAndTouch` first read the committed state after its write, and so returned a later write of the same entry; an
+  independent test found that. It now takes the version when it is evaluated. A queued one still reads at its commit, because
+  it would otherwise have to carry up to 20 MiB to another node after a failover. It is repeated if that read finds another
+  version or the leader has changed, so it can touch twice.
 - A repaired tombstone loses its expiry time, because the repair protocol cannot tell a copy of it from an empty document.
 - The simulator has expiry in seeds 300 to 499 of every 500, which leaves the first 300 of CI as they were. With every third
   seed instead, those 300 no longer reached a rare path (`recovery.reinserted_items`).

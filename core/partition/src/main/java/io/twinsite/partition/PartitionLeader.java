@@ -257,16 +257,29 @@ final class PartitionLeader {
         }
     }
 
-    private void submitWrite(Request.Write write, Consumer<Response> callback) {
-        locks.submitWrite(
-                write.expiry().hasTime()
-                        ? write.withExpiry(write.expiry().resolveTime(context.getWallMillis()))
-                        : write,
-                write.returnsDocument()
-                        ? new ReadAfterWrite(
-                                callback,
-                                () -> answerRead(Request.Get.ofContent(write.key()), !state.isClosed(), callback))
-                        : callback);
+    private void submitWrite(Request.Write request, Consumer<Response> callback) {
+        var write = request.expiry().hasTime()
+                ? request.withExpiry(request.expiry().resolveTime(context.getWallMillis()))
+                : request;
+        if (write.returnsDocument()) {
+            submitReturningWrite(write, callback);
+        } else {
+            locks.submitWrite(write, callback);
+        }
+    }
+
+    // The write's commit confirms the leadership for the read. A repeated write must not fail its own CAS.
+    private void submitReturningWrite(Request.Write write, Consumer<Response> callback) {
+        var key = write.key();
+        var reply = new ReadAfterWrite(
+                callback,
+                listener -> answerRead(Request.Get.ofContent(key), !state.isClosed(), listener),
+                write.isUnconditional() ? () -> submit(write, callback) : () -> callback.accept(Replies.AMBIGUOUS));
+        long effectNumber = state.getNextEffectNumber();
+        locks.submitWrite(write, reply);
+        if (!state.isUnchangedSince(key, effectNumber)) {
+            reply.setResult(expiredReads.readNewestState(key, /* includesBody= */ true));
+        }
     }
 
     private void answerRead(Request.Get get, boolean isConfirmed, Consumer<Response> callback) {

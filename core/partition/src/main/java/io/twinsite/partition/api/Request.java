@@ -29,7 +29,7 @@ public sealed interface Request {
      * A write or an import. Answered with {@link Response.Written} when it is applied, which a lock delays.
      *
      * @param replyWhenQueued whether a deferred write is answered with {@link Response.Queued} instead
-     * @param returnsDocument whether a success is answered with {@link Response.Found} instead, as of the write's commit
+     * @param returnsDocument whether a success is answered with {@link Response.Found} instead, for the version that it wrote
      * @param fence unless it is {@link RenewFence#NO_FENCE}, the write fails on arrival if its leader has another fence
      */
     record Write(

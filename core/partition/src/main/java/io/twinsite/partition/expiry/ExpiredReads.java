@@ -20,7 +20,8 @@ public record ExpiredReads(LeaderState state, DocumentExpirer expirer, Replies r
         replies.sendConfirmed(callback, readNewestState(get.key(), get.includeBody()));
     }
 
-    private Response readNewestState(Key key, boolean includesBody) {
+    /** Reports no lock or queue. */
+    public Response readNewestState(Key key, boolean includesBody) {
         var metadata = state.getMetadata(key);
         if (metadata == null) {
             return Failures.ofNotFound(key);

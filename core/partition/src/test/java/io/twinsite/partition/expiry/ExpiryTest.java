@@ -29,6 +29,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryTest {
     private static final Key KEY = Key.of("session-7");
@@ -186,6 +188,21 @@ class ExpiryTest {
         assertThat(toText(found.document().content())).isEqualTo("{}");
         assertThat(found.document().content().expiryMillis()).isEqualTo(START_MILLIS + 61_000);
         assertThat(found.getVisibleCas()).isEqualTo(east.getMetadata(KEY).cas()).isGreaterThan(written.cas());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnsTouchedVersionAlthoughPutSharesItsEntry(boolean isLocked) {
+        long token = isLocked ? east.lockDocument(KEY) : 0;
+        var reply = east.submitRequest(Request.Write.ofTouch(KEY, LATER_EXPIRY, true));
+        east.submitRequest(createPut(KEY, "b").withExpiry(EXPIRY));
+
+        east.executeRequest(new Request.Unlock(KEY, token));
+
+        Content content = reply.getResponse(Response.Found.class).document().content();
+        assertThat(content.expiryMillis()).isEqualTo(LATER_EXPIRY.millis());
+        assertThat(toText(content)).isEqualTo(isLocked ? "b" : "{}");
+        assertThat(getExpiryMillis(east)).isEqualTo(isLocked ? LATER_EXPIRY.millis() : EXPIRY_MILLIS);
     }
 
     @Test

@@ -48,6 +48,17 @@ final class ExpiryTimes implements Invariant {
 
     @Override
     public void onOperationCompleted(Operation operation) {
+        if (operation.request() instanceof Request.Write touch
+                && operation.response() instanceof Response.Found found) {
+            Violation.checkThat(
+                    found.document().metadata().deleted()
+                            || found.document().content().expiryMillis()
+                                    == touch.expiry().millis(),
+                    "rule 11: a getAndTouch returned a version that it did not touch",
+                    operation);
+            // The time may have passed, and applies only to later requests.
+            return;
+        }
         switch (operation.response()) {
             case Response.Found found
             when !found.locked() && found.queuedWriteCount() == 0 -> checkVisible(operation, found.document());
