@@ -304,7 +304,7 @@ final class PartitionLeader {
     /** Returns false if a committed lock or queue keeps the document visible. */
     private boolean tryAnswerExpiredRead(Request.Get get, Consumer<Response> callback) {
         if (!locks.isBlocked(get.key())) {
-            expiredReads.answerRead(get, callback);
+            expiredReads.answerRead(get, callback, () -> answerRead(get, !state.isClosed(), callback));
         } else if (locks.isBlockPending(get.key())) {
             state.addCommitListener(CommitListener.ofEitherOutcome(() -> answerRead(get, !state.isClosed(), callback)));
         } else {
