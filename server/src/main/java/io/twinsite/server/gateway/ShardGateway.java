@@ -154,8 +154,12 @@ final class ShardGateway implements PeerListener {
         completionsByExecutor.forEach(
                 (executor, completions) -> executor.execute(() -> completions.forEach(Runnable::run)));
         completionsByExecutor.clear();
-        responsesByEndpoint.forEach(this::sendResponses);
-        responsesByEndpoint.clear();
+        // A response that fails to encode must not stay, and fail every later flush too.
+        try {
+            responsesByEndpoint.forEach(this::sendResponses);
+        } finally {
+            responsesByEndpoint.clear();
+        }
     }
 
     private void sendResponses(Endpoint endpoint, List<NumberedResponse> responses) {

@@ -1,5 +1,6 @@
 package io.twinsite.storage.logstructured;
 
+import io.twinsite.model.Attributes;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
@@ -151,6 +152,10 @@ final class SegmentBackend implements DocumentBackend {
             loader.requireEntry(entry, /* includesContent= */ true);
             boolean isCached = !entry.lacksContent()
                     && getIndex().tryReadVersionState(entry.position(), entry.fingerprint(), versionState);
+            if (isCached && versionState.deleted()) {
+                // No encoding has a tombstone that inherits attributes.
+                versionState.setLocalAttributes(Attributes.EMPTY);
+            }
             return new Document(
                     key,
                     isCached ? versionState.toMetadata() : reader.readMetadataOfVersion(key, entry),

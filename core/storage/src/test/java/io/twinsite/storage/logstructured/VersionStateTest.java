@@ -7,6 +7,8 @@ import static io.twinsite.storage.PartitionModel.inheritAttributes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ByteReader;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -189,6 +191,22 @@ class VersionStateTest {
         assertThat(actual.content()).isEqualTo(next.content());
         assertThat(actual.metadata().cas()).isEqualTo(next.metadata().cas());
         assertThat(engine.getEnvironment().takeBlockingReads()).isEmpty();
+    }
+
+    @Test
+    void returnsTombstoneThatCanBeEncodedForForwardedGet() {
+        Key key = createKey(0);
+        DocumentMetadata live = createDocument(key, NOW, 0).metadata();
+        var tombstone =
+                new DocumentMetadata(live.version(), live.vector(), true, live.cas(), 1, live.localAttributes());
+        engine.putDocument(new Document(key, tombstone, Content.EMPTY));
+        var writer = new ByteWriter();
+
+        engine.getDocuments(key).getDocumentWithoutAttributes(key).writeTo(writer);
+
+        assertThat(Document.readFrom(new ByteReader(writer.toByteArray())).metadata())
+                .extracting(DocumentMetadata::deleted, DocumentMetadata::version, DocumentMetadata::cas)
+                .containsExactly(true, live.version(), live.cas());
     }
 
     private Key putAttributes(int index, Attributes attributes) {
