@@ -47,8 +47,8 @@ The host ran at several times its cores, so no time was measured for these steps
 ## With the other changes
 
 5797a56c adds [batching](load-batching.md), [the stream's views](stream-data-path.md), [the feed's blocks](change-feed-blocks.md) and
-[the index files](index-files.md). [Performance](../docs/performance.md#uniform-profile) has its comparison with 0.3.0: 0.59 of the CPU time at the
-median, against a target of a third, and 4.6 KB allocated, against 2. The three steps here with batching alone, at 2447f1ae, took
+[the index files](index-files.md). With 1.7 to 1.8 imports per write it took 70 / 85 / 66 µs beside 176 / 120 / 98 for 0.3.0: 0.59 of the CPU time at the
+median, against a target of a third, and 4.6 KB allocated, against 2. [Performance](../docs/performance.md#uniform-profile) has the current comparison. The three steps here with batching alone, at 2447f1ae, took
 135 / 118 / 105 µs beside 190 / 137 / 116 for 0.3.0 on another machine, and allocated 14 KB.
 
 The nodes used only 6.2 to 7.7 of their 12 CPUs at saturation, so with 2,048 writes in flight per site the CPU no longer limits the rate. We suspect the one

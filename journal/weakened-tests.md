@@ -94,6 +94,16 @@ A model that wrote none of the changes read those to existing tests, checkers an
 | `RoundScheduleTest` paces rounds at 12 requests instead of 2 | It follows the product's new threshold, and a new case covers the load below it |
 | `RandomSimulation`, `PowerLossTest` | The first adds load and forces as many compactions. The second has shorter boots only where it crashes a conversion |
 
+Read for the log as the store, aligned rounds, collections and expiry, by a reviewer who wrote none of them. Only the hunks that removed an assertion or changed a number were read.
+
+| Change | Verdict |
+|---|---|
+| `ClockCorrection` and `RecoveryRecords` each exempt one more case | Weaker. Both cases are listed known issues, are counted, and have a test of the checker |
+| `ReplicationTest` allows 115 ms for a commit notice instead of 55 | It follows the third copy's new delay of 80 ms |
+| `UnflushedWritesTest` uses smaller snapshots, and requires the refusal before the flush | Weaker. It hung with default snapshots on its 1 MiB reserve, and nobody has shown that a real reserve is enough |
+| `MonotonicVersions` accepts a tombstone with its document's version | Only for an expiration |
+| `CachedDocumentsTest`, `DiskLimiterTest`, two cases of `EmptyPartitionTest` | Their code is deleted. `DiskSchedulerTest` has the limiter's cases |
+
 ## Seeded bugs
 
 `run.sh` took any failing seed for a catch, and `follow-delayed-claim` escaped 3,000 seeds. A catch now needs a test or seed that
