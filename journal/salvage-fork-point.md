@@ -26,4 +26,7 @@ entries had raised its clock, and its successor's writes counted as retained.
 The simulator found that a write which had lost to the other site got no record if a later local write followed it.
 `WriteOrder` no longer counts that write as its successor.
 
+Seed 42004536 logged an applied write that was dated a year ahead: the clocks' return had lowered the common timestamp. A write of
+the backlog is therefore also retained if its outbound sequence is common to both lineages (`recordsOnlyUnretainedWriteAfterClocksReturnFromFuture`).
+
 **Test.** `SalvageReinsertionTest.recordsNoRetainedWriteAfterElectionDuringLinkOutage` and `appliesWritesOfForkedDisk`, `appliesWriteThatPrecedesUncommittedWriteOfSurvivor`, `LineageTest`, `WriteOrderTest`.

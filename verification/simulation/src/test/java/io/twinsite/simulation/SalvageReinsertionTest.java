@@ -176,6 +176,29 @@ class SalvageReinsertionTest {
     }
 
     @Test
+    void recordsOnlyUnretainedWriteAfterClocksReturnFromFuture() {
+        long stepNanos = Duration.ofDays(365).toNanos();
+        putBody(EAST, keys.get(0), "shipped");
+        cluster.getNodes().forEach(node -> node.stepClock(stepNanos));
+        cluster.getScheduler().runFor(Duration.ofSeconds(10));
+        Runnable healLink = scenario.cutLink();
+        putBody(EAST, keys.get(0), "retained");
+        stopStaleNode();
+        putBody(EAST, keys.get(1), "forgotten");
+        recoverOnStaleNode();
+        keys.subList(0, 2).forEach(key -> putBody(EAST, key, "newer"));
+        cluster.getNodes().forEach(node -> node.stepClock(-stepNanos));
+        healLink.run();
+        cluster.getScheduler().runFor(Duration.ofSeconds(10));
+
+        reinsertSalvagedItems();
+
+        assertThat(listConflicts())
+                .map(SalvageReinsertionTest::describeConflict)
+                .containsExactly("RECOVERY: forgotten < newer");
+    }
+
+    @Test
     void recordsNoRetainedWriteAfterElectionDuringLinkOutage() {
         putBody(EAST, keys.get(0), "shipped");
         cluster.getScheduler().runFor(Duration.ofSeconds(2));

@@ -134,6 +134,11 @@ public record Lineage(List<Branch> branches) {
         return findCommonValue(other, Branch::startCheckpoint, checkpoint);
     }
 
+    /** As {@link #findCommonTimestamp}, for the sequences of outbound mutations. */
+    public long findCommonSequence(Lineage other, long lastSequence) {
+        return findCommonValue(other, Branch::startSequence, lastSequence);
+    }
+
     /** As {@link #findCommonTimestamp}, for the sequences of conflict records. */
     public long findCommonConflictSequence(Lineage other, long lastSequence) {
         return findCommonValue(other, Branch::startConflictSequence, lastSequence);

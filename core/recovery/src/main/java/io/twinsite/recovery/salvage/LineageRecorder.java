@@ -49,6 +49,11 @@ public final class LineageRecorder {
         return loadLineage().findCommonTimestamp(discardedLineage, state.getValue(HeaderField.HYBRID_CLOCK));
     }
 
+    /** Returns the sequence up to which this history and {@code discardedLineage} logged the same outbound mutations. */
+    long findRetainedSequence(Lineage discardedLineage) {
+        return loadLineage().findCommonSequence(discardedLineage, state.getValue(HeaderField.LAST_SEQUENCE));
+    }
+
     /** Returns the sequence up to which this history and {@code discardedLineage} received the same stream. */
     long findRetainedCheckpoint(Lineage discardedLineage) {
         return loadLineage().findCommonCheckpoint(discardedLineage, state.getValue(HeaderField.CHECKPOINT));

@@ -1,6 +1,7 @@
 package io.twinsite.recovery.salvage;
 
 import io.twinsite.model.ConflictRecord;
+import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SalvagedItem;
@@ -108,7 +109,7 @@ public final class SalvageReinserter {
     }
 
     private void reinsertWrite(SalvagedItem.Write write) {
-        long retainedTimestamp = lineage.findRetainedTimestamp(write.lineage());
+        long retainedTimestamp = findRetainedTimestamp(write);
         Version version = write.mutation().version();
         resolver.resolveWrite(
                 write, lineage.loadLineage(), retainedTimestamp, lineage.findRetainedCheckpoint(write.lineage()));
@@ -116,6 +117,18 @@ public final class SalvageReinserter {
                 || conflicts.hasRecord(write.getKey(), version)) {
             resolvedItems.addItem(write);
         }
+    }
+
+    /** A write from a clock that was ahead can exceed the lineages' common timestamp, so its sequence also counts. */
+    private long findRetainedTimestamp(SalvagedItem.Write write) {
+        Mutation mutation = write.mutation();
+        boolean isSequenceRetained =
+                mutation.version().site() == state.getContext().getSite()
+                        && mutation.sequence() != Mutation.NO_SEQUENCE
+                        && mutation.sequence() <= lineage.findRetainedSequence(write.lineage());
+        return Math.max(
+                lineage.findRetainedTimestamp(write.lineage()),
+                isSequenceRetained ? mutation.version().timestamp() : 0);
     }
 
     private void reinsertConflict(SalvagedItem.Conflict item) {
