@@ -32,6 +32,7 @@ to an older copy, took part in an election that ended the term, and then returne
 
 The disks are the same as if the entries had committed and all three nodes had then been restored from older copies. That history needs the
 salvage, so the record stays. The checker accepts it only for a write that never committed, at a site that had such a copy (`AbandonedCopyTest`).
+An empty disk has the effect of the older copy (seed 42002545).
 
 ## A newer disk beside an empty one
 

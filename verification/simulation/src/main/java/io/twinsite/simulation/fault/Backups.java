@@ -21,7 +21,7 @@ final class Backups {
 
     private final Map<NodeId, ForkedDisks> forkedDisksByNode = new TreeMap<>();
 
-    /** The indexes of the backups whose state each node has left by returning to an older one. */
+    /** The indexes of the backups whose state each node has left by returning to an older one or to empty disks. */
     private final Map<NodeId, BitSet> abandonedIndexesByNode = new TreeMap<>();
 
     private record ForkedDisks(NodeDisks disks, long diskId) {}
@@ -47,6 +47,12 @@ final class Backups {
         }
         abandonedIndexes.set(index + 1, backups.size());
         restoreDisks(node, backups.get(index));
+    }
+
+    /** Stops {@code node} and gives it empty disks, which are older than every copy. */
+    void wipeNode(SimulatedNode node) {
+        abandonedIndexesByNode.computeIfAbsent(node.getId(), _ -> new BitSet()).set(0, backups.size());
+        node.replaceDisks(NodeDisks.createEmpty(cluster.getSettings()));
     }
 
     /** Stops the nodes of {@code site} and gives them their disks from any one backup. */

@@ -3,7 +3,6 @@ package io.twinsite.simulation.fault;
 import io.twinsite.model.Site;
 import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.simulation.cluster.GroupId;
-import io.twinsite.simulation.cluster.NodeDisks;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
@@ -78,7 +77,7 @@ final class DiskFaults {
     }
 
     Runnable wipeNodes(List<SimulatedNode> nodes) {
-        return loseData(nodes, node -> node.replaceDisks(NodeDisks.createEmpty(cluster.getSettings())));
+        return loseData(nodes, backups::wipeNode);
     }
 
     /** A fork is recognized by terms that derive from the wall time, so this fault requires correct clocks. */
