@@ -133,6 +133,10 @@ What gained too little:
 We expected the index to wait for memory alone. Two monitors, four atomic additions and the read of the slot before the key's
 took more time than its prefetched loads.
 
+Two comparisons with 0.3.0 followed, each of three alternating runs on an idle machine. At saturation, 2eb7f80e took 109 / 78 / 68 µs beside 143 / 162 / 158, or 0.49,
+and used only 7.5 to 11 of its 12 CPUs. Two of those runs of 0.3.0 had deferred writes whose deadline could not be confirmed. On another host, d730d4f7 took
+[0.59](../docs/performance.md#uniform-profile), and used all 12. The target of a third is missed in both, and the scaled estimate above was too low. At 40,000 writes/s they took 0.58 and 0.56.
+
 ## Decisions
 
 **A small write is no `Request`.** Letting `Update.Put` borrow a range of the batch would have kept one path. But six places keep a request: the admission queue, the load queue, the large-write queue, two guards and a lock's queue. One missed copy would store another client's bytes. `SmallWrite` is a separate type, so nothing can queue it. It executes only if it succeeds at once, through the same methods for the condition, the timestamp and the CAS, and otherwise becomes a request. `SmallWriteTest` requires identical log entries from both forms.
