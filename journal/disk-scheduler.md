@@ -37,7 +37,7 @@ We first suspected the kernel's writeback, whose default period is 35 s. This ma
 
 The period is also that of the young collections: 1 GiB of eden at 5 KB per write. All nodes allocate at one rate, so the three of a site collected
 within 0.5 s of each other, in every cycle. The pauses took 46 to 85 ms in the first two cycles after the preload, and 8 to 27 ms later, on busy CPUs
-([`experiments/slow-syncs`](../experiments/slow-syncs)). A sync's measured time includes such a pause. We took that for the cause. But the
+(`experiments/slow-syncs`). A sync's measured time includes such a pause. We took that for the cause. But the
 delay ended once the log became the store, as the last section shows, while the collections remain. So the flushes' copies or their cleaning are likelier, and the cause is unproven. The thread dump with which `profile.sh` starts and ends a step paused all nodes too, for up to 59 ms.
 
 The syncs of 1.0 to 1.7 s at full size remain unexplained. No sync in the trace exceeded 86 ms. A node now logs its background work around each commit of 500 ms.
