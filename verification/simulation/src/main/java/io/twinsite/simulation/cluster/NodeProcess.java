@@ -64,6 +64,7 @@ public final class NodeProcess {
     private boolean isSyncSlow;
     private boolean isPaused;
     private boolean isClosed;
+    private int queuedRequestCount;
 
     NodeProcess(SimulatedCluster cluster, SimulatedNode node) {
         this.cluster = cluster;
@@ -200,6 +201,19 @@ public final class NodeProcess {
     /** Calls {@link #deliverInput} when the shard's thread has finished its earlier work. */
     public void queueInput(int partition, int frameBytes, Consumer<Shard> input) {
         threads.get(partition % threads.size()).submitStep(frameBytes, () -> deliverInput(partition, input));
+    }
+
+    /** As {@link #queueInput}, for a client's request, which delays a graceful exit while it waits. */
+    public void queueRequest(int partition, Consumer<Shard> input) {
+        queuedRequestCount++;
+        queueInput(partition, 0, shard -> {
+            queuedRequestCount--;
+            input.accept(shard);
+        });
+    }
+
+    public boolean hasQueuedRequests() {
+        return queuedRequestCount > 0;
     }
 
     public void deliverToAllShards(Consumer<Shard> input) {

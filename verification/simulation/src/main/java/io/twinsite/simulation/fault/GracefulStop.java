@@ -49,7 +49,7 @@ final class GracefulStop {
             shard.setDrained(true);
             activities.add(shard.getActivity());
         });
-        if (!condition.pollCondition(scheduler.getNowNanos(), activities, false)) {
+        if (!condition.pollCondition(scheduler.getNowNanos(), activities, process.hasQueuedRequests())) {
             scheduler.scheduleAfter(
                     ExitCondition.POLL_INTERVAL.toNanos(), () -> pollExitCondition(node, process, condition));
             return;

@@ -100,9 +100,8 @@ final class SimulatedClient {
         var pending = new PendingRequest(request, scheduler.getNowNanos(), process, callback);
         pendingRequests.add(pending);
         listener.onRequestSent(site, request);
-        process.queueInput(
+        process.queueRequest(
                 partition,
-                0,
                 shard -> RequestSubmitter.submitRequest(shard, request, response -> {
                     var status = shard.getRaft().getStatus(partition);
                     completeRequest(
