@@ -31,15 +31,16 @@ public final class MemoryBudget {
 
     /** Gives the new child {@code 1 / divisor} of this limit. Throws if the other children have left less. */
     public MemoryBudget createChild(String name, int divisor) {
-        return addChild(name, limitBytes / divisor);
+        return createChildWithLimit(name, limitBytes / divisor);
     }
 
     /** Sets {@code childBytes} aside for a pool that several threads share, and that therefore counts its own use. */
     public void addSharedChild(String name, long childBytes, LongSupplier usage) {
-        addChild(name, childBytes).sharedUsage = usage;
+        createChildWithLimit(name, childBytes).sharedUsage = usage;
     }
 
-    private MemoryBudget addChild(String name, long childBytes) {
+    /** Like {@link #createChild}, for a limit that the caller has derived from another one. */
+    public MemoryBudget createChildWithLimit(String name, long childBytes) {
         long unassignedBytes = limitBytes
                 - children.stream().mapToLong(MemoryBudget::getLimitBytes).sum();
         if (childBytes > unassignedBytes) {
@@ -54,6 +55,11 @@ public final class MemoryBudget {
 
     public boolean hasCapacity() {
         return usedBytes < limitBytes;
+    }
+
+    /** Returns whether {@code byteCount} more stay within the limit, or would be the only reservation. */
+    public boolean hasCapacityFor(long byteCount) {
+        return usedBytes == 0 || usedBytes + byteCount <= limitBytes;
     }
 
     public void reserveBytes(long byteCount) {

@@ -24,6 +24,7 @@ public final class ShardScheduler {
     private final WorkQueue[] queues;
     private final Map<WorkClass, WorkQueue> queuesByClass = new EnumMap<>(WorkClass.class);
     private final RoundSchedule rounds;
+    private final Pressure pressure = new Pressure();
     private long averageTurnNanos;
 
     public ShardScheduler(LongSupplier monotonicClock) {
@@ -36,6 +37,10 @@ public final class ShardScheduler {
 
     public WorkQueue getQueue(WorkClass workClass) {
         return Objects.requireNonNull(queuesByClass.get(workClass));
+    }
+
+    public Pressure getPressure() {
+        return pressure;
     }
 
     public RoundSchedule getRounds() {

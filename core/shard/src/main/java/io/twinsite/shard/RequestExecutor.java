@@ -13,6 +13,9 @@ import io.twinsite.partition.api.Update;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.scheduler.Pressure;
+import io.twinsite.scheduler.PressureLevel;
+import io.twinsite.scheduler.PressureSource;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.scheduler.WorkQueue;
 import io.twinsite.shard.admission.AdmissionController;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestExecutor implements AdmissionController.Host {
     private final @Nullable Partition[] partitions;
     private final ShardContext context;
-    private final ShardPersistence persistence;
+    private final Pressure pressure;
     private final SpaceAdmission spaceAdmission;
     private final Executor shardExecutor;
     private final WorkQueue workQueue;
@@ -36,12 +39,11 @@ final class RequestExecutor implements AdmissionController.Host {
     RequestExecutor(
             @Nullable Partition[] partitions,
             ShardContext context,
-            ShardPersistence persistence,
             SpaceAdmission spaceAdmission,
             Executor shardExecutor) {
         this.partitions = partitions;
         this.context = context;
-        this.persistence = persistence;
+        this.pressure = context.getScheduler().getPressure();
         this.spaceAdmission = spaceAdmission;
         this.shardExecutor = shardExecutor;
         this.workQueue = context.getScheduler().getQueue(WorkClass.CLIENT);
@@ -50,7 +52,8 @@ final class RequestExecutor implements AdmissionController.Host {
     @Override
     public boolean hasCapacity() {
         return context.getResourceLimits().hasCapacity()
-                && persistence.getPendingWalBytes() <= ShardPersistence.MAX_PENDING_WAL_BYTES;
+                && !pressure.getLevel(PressureSource.UNSYNCED).isAtLeast(PressureLevel.HIGH)
+                && !pressure.getLevel(PressureSource.CLEANER).isAtLeast(PressureLevel.HIGH);
     }
 
     @Override

@@ -22,6 +22,7 @@ import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.recovery.salvage.SalvageStore;
 import io.twinsite.replicator.Replicator;
 import io.twinsite.replicator.api.LinkAddress;
+import io.twinsite.scheduler.PressureSource;
 import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
@@ -172,9 +173,10 @@ public final class Shard implements AutoCloseable {
         storeContext.setMergeSpaceFinder(spaceAdmission::getMergeSpace);
         storeContext.setHeadroomTest(inboundRate::hasHeadroom);
         rangeRepairer = new RangeRepairer(settings.self(), clock, storeContext.getStorage(), peerShards, raft);
-        requestExecutor =
-                new RequestExecutor(partitions, storeContext, persistence, spaceAdmission, environment.executor());
+        requestExecutor = new RequestExecutor(partitions, storeContext, spaceAdmission, environment.executor());
         admission = new AdmissionController(requestExecutor, scheduler.getQueue(WorkClass.CLIENT), id.count());
+        scheduler.getPressure().setSource(PressureSource.THREAD, admission::getThreadPressure);
+        scheduler.getPressure().setSource(PressureSource.UNSYNCED, persistence::getUnsyncedPressure);
         recordRepairer = new RecordRepairer(
                 settings.self(),
                 environment.clock(),

@@ -4,6 +4,7 @@ import io.twinsite.partition.shard.FollowerPriority;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.LogRetention;
 import io.twinsite.raft.MultiRaft;
+import io.twinsite.scheduler.PressureLevel;
 import io.twinsite.shard.space.RetentionPolicy;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ShardStorage;
@@ -12,7 +13,7 @@ import io.twinsite.storage.wal.WriteAheadLog;
 
 /** Connects a shard's Raft groups, write-ahead log and engine: durability reports, backpressure and compaction. */
 final class ShardPersistence {
-    static final long MAX_PENDING_WAL_BYTES = 128L << 20;
+    private static final long MAX_PENDING_WAL_BYTES = 128L << 20;
 
     private final WriteAheadLog wal;
     private final ShardLog log;
@@ -37,8 +38,9 @@ final class ShardPersistence {
         this.retentionPolicy = retentionPolicy;
     }
 
-    long getPendingWalBytes() {
-        return log.getPendingBytes();
+    /** Returns the level of {@link io.twinsite.scheduler.PressureSource#UNSYNCED}. */
+    PressureLevel getUnsyncedPressure() {
+        return log.getPendingBytes() > MAX_PENDING_WAL_BYTES ? PressureLevel.HIGH : PressureLevel.NORMAL;
     }
 
     // While the engine is behind, this replica acknowledges nothing, so the leaders' windows stop further entries.

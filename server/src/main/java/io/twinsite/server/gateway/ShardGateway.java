@@ -54,7 +54,7 @@ final class ShardGateway implements PeerListener {
         this.host = host;
         this.partitionCount = partitionCount;
         localBatch = new LocalBatch(host);
-        forwarder = new RequestForwarder(host, shardMemory.createChild("forwarded_requests", 64), this::completeCall);
+        forwarder = new RequestForwarder(host, shardMemory.createChild("forwarded_requests", 128), this::completeCall);
     }
 
     /** May be called from any thread. */

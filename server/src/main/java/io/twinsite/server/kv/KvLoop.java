@@ -16,7 +16,7 @@ record KvLoop(
         MemoryBudget idleCalls) {
     /** Must be called on {@code eventLoop}. */
     static KvLoop createLoop(KvBackend backend, EventLoop eventLoop) {
-        MemoryBudget memory = backend.getShardMemory(eventLoop).createChild("kv_port", 128);
+        MemoryBudget memory = backend.getShardMemory(eventLoop).createChild("kv_port", 256);
         return new KvLoop(
                 new RequestBatcher(backend, eventLoop, memory.createChild("idle_batches", 2)),
                 new ResponseFlusher(eventLoop, backend.getFlushInterval(eventLoop)),

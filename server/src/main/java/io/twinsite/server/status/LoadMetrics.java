@@ -2,6 +2,7 @@ package io.twinsite.server.status;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.twinsite.scheduler.MemoryBudget;
+import io.twinsite.scheduler.PressureSource;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.gateway.Blocking;
@@ -15,7 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Exports the time that each class of work takes on a node's shards, their memory budgets, and the refusals of its ports. */
+/** Exports the time that each class of work takes on a node's shards, their memory budgets and pressure, and the refusals of its ports. */
 final class LoadMetrics {
     private LoadMetrics() {}
 
@@ -43,6 +44,11 @@ final class LoadMetrics {
                 "The limit of a memory budget, summed over the shards.",
                 "budget",
                 sumBudgets(services, MemoryBudget::getLimitBytes));
+        metrics.addGauges(
+                "pressure_level",
+                "The highest level among the shards, from 0 (normal) to 3 (critical).",
+                "source",
+                getPressureLevels(services));
         return metrics.buildSnapshots();
     }
 
@@ -57,6 +63,20 @@ final class LoadMetrics {
                 .listDescendants()
                 .forEach(budget -> bytesByPath.put(budget.getPath(), getter.apply(budget)));
         return Map.copyOf(bytesByPath);
+    }
+
+    private static Map<String, Number> getPressureLevels(NodeServices services) {
+        var levelsBySource = new TreeMap<String, Integer>();
+        Blocking.awaitResult(services.shards()
+                        .callAllShards(shard -> Arrays.stream(PressureSource.values())
+                                .collect(Collectors.toMap(
+                                        source -> source.name().toLowerCase(Locale.ROOT),
+                                        source -> shard.getScheduler()
+                                                .getPressure()
+                                                .getLevel(source)
+                                                .getNumber()))))
+                .forEach(levels -> levels.forEach((source, level) -> levelsBySource.merge(source, level, Math::max)));
+        return Map.copyOf(levelsBySource);
     }
 
     private static Map<WorkClass, Long> getNanosByClass(Shard shard) {

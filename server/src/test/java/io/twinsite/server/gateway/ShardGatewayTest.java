@@ -205,7 +205,7 @@ class ShardGatewayTest {
 
     private final class Node implements GatewayHost {
         final int number;
-        final MemoryBudget memory = MemoryBudget.createRoot("shard", 512 << 20);
+        final MemoryBudget memory = MemoryBudget.createRoot("shard", 1 << 30);
         final ShardGateway gateway = new ShardGateway(this, 1, memory);
         final List<Request> requests = new ArrayList<>();
         final List<Consumer<Response>> callbacks = new ArrayList<>();

@@ -77,7 +77,7 @@ final class FakeBackend implements KvBackend, ManifestSource {
 
     @Override
     public MemoryBudget getShardMemory(EventExecutor shardExecutor) {
-        memory = MemoryBudget.createRoot("shard", 512 << 20);
+        memory = MemoryBudget.createRoot("shard", 1 << 30);
         return memory;
     }
 

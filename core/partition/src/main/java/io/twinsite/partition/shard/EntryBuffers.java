@@ -13,7 +13,7 @@ public final class EntryBuffers {
     private final ByteWriter attributeBuffer = new ByteWriter();
 
     EntryBuffers(MemoryBudget shardMemory) {
-        idleMemory = shardMemory.createChild("idle_entry_buffers", 128);
+        idleMemory = shardMemory.createChild("idle_entry_buffers", 256);
     }
 
     /** Returns the shard's one buffer for the attributes of an import on their way into an entry, emptied. */

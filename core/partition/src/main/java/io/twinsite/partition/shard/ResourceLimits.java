@@ -4,6 +4,7 @@ import io.twinsite.model.Limits;
 import io.twinsite.partition.api.ErrorCode;
 import io.twinsite.partition.api.Response.Failure;
 import io.twinsite.scheduler.MemoryBudget;
+import io.twinsite.scheduler.PressureLevel;
 import io.twinsite.storage.ShardStorage;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +24,6 @@ public final class ResourceLimits {
 
     /** A loser of a few bytes may copy a winner of 20 MiB, which no limit on requests or frames accounts for. */
     private static final long MAX_PENDING_WINNER_BYTES = 8 << 20;
-
-    /** The shard's memory is this multiple of its limit for uncommitted entries. */
-    private static final int UNCOMMITTED_DIVISOR = 8;
 
     /** A holder's write of up to this size has a higher limit, which large ones cannot use up. */
     private static final int MAX_SMALL_RELEASE_BYTES = 64 << 10;
@@ -48,11 +46,11 @@ public final class ResourceLimits {
     ResourceLimits(StoreSettings settings, ShardStorage storage) {
         this.settings = settings;
         this.storage = storage;
-        memory = MemoryBudget.createRoot("shard", UNCOMMITTED_DIVISOR * settings.maxPendingBytes());
-        uncommitted = memory.createChild("uncommitted", UNCOMMITTED_DIVISOR);
+        memory = MemoryBudget.createRoot("shard", settings.memoryBytes());
+        uncommitted = memory.createChildWithLimit("uncommitted", settings.maxPendingBytes());
         drains = uncommitted.createChild("lock_drains", 4);
         mergeScans = uncommitted.createChild("merge_scans", 8);
-        fragments = memory.createChild("entry_fragments", 32);
+        fragments = memory.createChildWithLimit("entry_fragments", settings.maxPendingBytes() / 4);
     }
 
     /** Returns the root of the shard's budgets. */
@@ -76,6 +74,22 @@ public final class ResourceLimits {
 
     public long getPendingBytes() {
         return uncommitted.getUsedBytes();
+    }
+
+    /** Returns the level of {@link io.twinsite.scheduler.PressureSource#UNCOMMITTED}. */
+    PressureLevel getUncommittedPressure() {
+        if (!uncommitted.hasCapacity()) {
+            return PressureLevel.HIGH;
+        }
+        return hasSpareMemory() ? PressureLevel.NORMAL : PressureLevel.ELEVATED;
+    }
+
+    /** Returns the level of {@link io.twinsite.scheduler.PressureSource#UNFLUSHED}. */
+    PressureLevel getUnflushedPressure() {
+        if (storage.isUnderPressure()) {
+            return PressureLevel.CRITICAL;
+        }
+        return storage.isNearPressure() ? PressureLevel.ELEVATED : PressureLevel.NORMAL;
     }
 
     /** Returns whether background work may add uncommitted entries without causing refusals. */

@@ -8,6 +8,7 @@ import io.twinsite.model.Site;
 import io.twinsite.partition.compression.BodyCompressor;
 import io.twinsite.partition.compression.DictionaryRegistry;
 import io.twinsite.raft.flow.Budget;
+import io.twinsite.scheduler.PressureSource;
 import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.storage.ShardStorage;
@@ -74,6 +75,8 @@ public final class ShardContext {
         this.scheduler = new ShardScheduler(clock::getMonotonicNanos);
         this.timers = new TimerQueue(clock);
         this.resourceLimits = new ResourceLimits(settings, storage);
+        scheduler.getPressure().setSource(PressureSource.UNCOMMITTED, resourceLimits::getUncommittedPressure);
+        scheduler.getPressure().setSource(PressureSource.UNFLUSHED, resourceLimits::getUnflushedPressure);
         this.entryBuffers = new EntryBuffers(resourceLimits.getMemory());
         this.deferredReplies = new DeferredReplies(resourceLimits, timers);
         this.backlogBudget = new BacklogBudget(settings.backlogBudgetBytes());

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param tombstoneRetention the age at which a received tombstone is purged
  * @param conflictRetention the age at which a conflict record is purged; null keeps records until an operator purges them
  * @param clockSkewBound how far ahead of the wall clock a remote timestamp may move the hybrid clock
+ * @param memoryBytes the shard's share of the heap, which is the root of its budgets
  * @param maxPendingBytes the memory for uncommitted entries and unanswered requests, beyond which requests are refused
  * @param maxDeferredReplies the number of clients' writes that may wait for a lock
  * @param changeFeedBytes the limit on one partition's retained changes
@@ -20,13 +21,14 @@ public record StoreSettings(
         Duration tombstoneRetention,
         @Nullable Duration conflictRetention,
         Duration clockSkewBound,
+        long memoryBytes,
         long maxPendingBytes,
         int maxDeferredReplies,
         int changeFeedBytes,
         long backlogBudgetBytes,
         int entryFragmentBytes) {
     public static final StoreSettings DEFAULTS = new StoreSettings(
-            Duration.ofDays(3), null, Duration.ofSeconds(5), 64 << 20, 500_000, 1 << 30, 4L << 30, 511 << 10);
+            Duration.ofDays(3), null, Duration.ofSeconds(5), 1L << 30, 64 << 20, 500_000, 1 << 30, 4L << 30, 511 << 10);
 
     public StoreSettings withRetentions(Duration newTombstoneRetention, @Nullable Duration newConflictRetention) {
         return createCopy(copy -> {
@@ -61,6 +63,7 @@ public record StoreSettings(
                 copy.tombstoneRetention,
                 copy.conflictRetention,
                 copy.clockSkewBound,
+                copy.memoryBytes,
                 copy.maxPendingBytes,
                 maxDeferredReplies,
                 copy.changeFeedBytes,
@@ -75,6 +78,7 @@ public record StoreSettings(
         Duration conflictRetention = conflictRetention();
 
         Duration clockSkewBound = clockSkewBound();
+        long memoryBytes = memoryBytes();
         long maxPendingBytes = maxPendingBytes();
         int changeFeedBytes = changeFeedBytes();
         long backlogBudgetBytes = backlogBudgetBytes();

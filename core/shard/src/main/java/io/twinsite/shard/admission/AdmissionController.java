@@ -15,6 +15,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Response.Failure;
 import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.scheduler.PressureLevel;
 import io.twinsite.scheduler.WorkQueue;
 import java.util.function.Consumer;
 
@@ -93,6 +94,7 @@ public final class AdmissionController {
 
     private long unansweredCount;
     private boolean isTaskQueued;
+    private PressureLevel threadPressure = PressureLevel.NORMAL;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
     private long cacheLoadSink;
@@ -204,11 +206,17 @@ public final class AdmissionController {
 
     public void tick() {
         long nowNanos = host.getMonotonicNanos();
+        threadPressure = delayLimit.isOverloaded(nowNanos) ? PressureLevel.HIGH : PressureLevel.NORMAL;
         if (delayLimit.tryEndPeriod(nowNanos) && !waitingRequests.isEmpty()) {
             waitingRequests
                     .removeOldest(pending -> nowNanos - pending.enqueueNanos > MAX_DELAY_NANOS)
                     .forEach(this::startOrRefuseRequest);
         }
+    }
+
+    /** Returns the level of {@link io.twinsite.scheduler.PressureSource#THREAD} at the last tick. */
+    public PressureLevel getThreadPressure() {
+        return threadPressure;
     }
 
     public long getRequestCount() {

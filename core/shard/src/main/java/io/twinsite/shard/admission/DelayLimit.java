@@ -17,7 +17,7 @@ final class DelayLimit {
     private long servedCount;
     private long positionLimit = MIN_POSITION_LIMIT;
     private long burstEndNanos;
-    private long overloadEndNanos;
+    private long overloadEndNanos = Long.MIN_VALUE;
 
     void recordService() {
         servedCount++;
@@ -41,6 +41,11 @@ final class DelayLimit {
         if (nowNanos >= overloadEndNanos) {
             burstEndNanos = nowNanos + BURST_NANOS;
         }
+    }
+
+    /** Returns whether an arrival was refused lately. */
+    boolean isOverloaded(long nowNanos) {
+        return nowNanos < overloadEndNanos;
     }
 
     /** Returns whether an arrival may wait at {@code position}. */

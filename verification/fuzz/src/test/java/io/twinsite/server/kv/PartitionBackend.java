@@ -105,7 +105,7 @@ final class PartitionBackend implements KvBackend, ManifestSource, ReplicatedLog
 
     @Override
     public MemoryBudget getShardMemory(EventExecutor shardExecutor) {
-        return MemoryBudget.createRoot("shard", 512 << 20);
+        return MemoryBudget.createRoot("shard", 1 << 30);
     }
 
     @Override
