@@ -204,7 +204,7 @@ final class NodeServer {
 
     private void publishMembers() {
         var _ = services.shards()
-                .updateAllShards(shard -> shard.setMembers(services.members().getNodeIds()));
+                .updateAllShards(shard -> shard.setMembers(services.members().getPeerIds()));
     }
 
     private void publishDiskState() {

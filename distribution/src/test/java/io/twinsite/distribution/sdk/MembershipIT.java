@@ -35,10 +35,8 @@ class MembershipIT {
 
         try (var clients = new HandoverClients(CLUSTER, SDK, "east")) {
             NodePlacement added = changeNode("add-node", "east-4");
-            clients.assertQueuedWritesAreAnswered(
-                    "east-1",
-                    () -> assertThat(changeNode("remove-node", "east-1").state())
-                            .isEqualTo(MemberState.REMOVED));
+            clients.assertQueuedWritesAreAnswered("east-1", () -> removeNodeWithoutSignal("east-1"));
+            assertThat(changeNode("remove-node", "east-1").state()).isEqualTo(MemberState.REMOVED);
 
             assertThat(added.replicaCount()).isBetween(11, 12);
             assertThat(readNode("east-4").replicaCount()).isEqualTo(16);
@@ -71,6 +69,14 @@ class MembershipIT {
                     () -> assertThat(readNode("west-1").leaderCount()).isPositive());
             writers.assertNothingLost(CLUSTER);
         }
+    }
+
+    /** As on real hosts, the node has clients for 10 s after its removal, and then exits by itself. */
+    private static void removeNodeWithoutSignal(String name) {
+        CLUSTER.getClient(NodeName.parse(name).site()).fetchBytes(ApiRequest.post(ApiPaths.NODE_REMOVE, name));
+        Conditions.waitUntilAsserted(() -> assertThat(readNode(name).state()).isEqualTo(MemberState.REMOVED));
+        Conditions.waitUntil(
+                "the removed node exits", () -> !CLUSTER.getNode(name).isRunning());
     }
 
     private static NodePlacement changeNode(String command, String name) {

@@ -54,7 +54,7 @@ public final class HealthService {
 
     private void checkHealth(HealthMonitor monitor, NodeServices services) {
         boolean wasHealthy = health.isHealthy();
-        monitor.setMembers(services.members().getNodeIds());
+        monitor.setMembers(services.members().getPeerIds());
         monitor.checkHealth();
         services.rpc().getRelay().setUnreachableNodes(health.getStatus().unreachableNodes());
         if (wasHealthy && !health.isHealthy()) {

@@ -13,6 +13,7 @@ import io.twinsite.server.http.Route;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.task.ConfigReload;
 import io.twinsite.server.task.PeriodicTask;
+import io.twinsite.shard.handover.ExitCondition;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.placement.PlacementCoordinator;
 import java.nio.file.Path;
@@ -50,8 +51,10 @@ public final class MembershipService {
     private final NodePoll<Boolean> exitPoll;
     private final AddressProbe addressProbe;
     private final ReplicaReportCollector replicaReports;
+    private final ExitingNodes exitingNodes;
     private SortedMap<NodeId, MemberTable.Entry> appliedEntries = Collections.emptySortedMap();
     private List<Member> appliedSeeds = List.of();
+    private List<Member> appliedExitingNodes = List.of();
     private @Nullable Deadline leavingPollDeadline;
     private @Nullable Deadline exitDeadline;
 
@@ -67,6 +70,9 @@ public final class MembershipService {
                 services, "membership.is_exiting", Boolean.class, EXIT_POLL_TIMEOUT, drain::isExiting);
         addressProbe = new AddressProbe(services, registry);
         replicaReports = new ReplicaReportCollector(services, registry, exchange, control, initialMemberships);
+        exitingNodes = new ExitingNodes(
+                node -> !node.equals(services.self()) && services.rpc().isConnected(node),
+                REMOVED_EXIT_DELAY.plus(ExitCondition.MAX_EXIT_DELAY));
     }
 
     /** Lets this site's empty partitions start without the other site's member table, on an operator's word. */
@@ -99,7 +105,7 @@ public final class MembershipService {
         applyTable();
         startLoop("member-exchange", () -> {
             applyTable();
-            // The other nodes send nothing to a node that they have removed.
+            // The other nodes send no table to a node that they have removed.
             if (leavingPollDeadline != null && leavingPollDeadline.hasExpired()) {
                 leavingPollDeadline = Deadline.fromNow(LEAVING_POLL_INTERVAL);
                 exchange.repeatSiteExchanges();
@@ -155,7 +161,10 @@ public final class MembershipService {
     private void applyTable() {
         SortedMap<NodeId, MemberTable.Entry> entries = registry.getEntries();
         List<Member> seeds = exchange.hasMergedTableOfInitialNode() ? List.of() : registry.listSeedMembers();
-        if (entries.equals(appliedEntries) && seeds.equals(appliedSeeds)) {
+        List<Member> exitingMembers = exitingNodes.listNodes(entries);
+        if (entries.equals(appliedEntries)
+                && seeds.equals(appliedSeeds)
+                && exitingMembers.equals(appliedExitingNodes)) {
             return;
         }
         boolean hasMovedLocalNode = appliedEntries.entrySet().stream()
@@ -166,13 +175,16 @@ public final class MembershipService {
                                         .member()));
         appliedEntries = entries;
         appliedSeeds = seeds;
+        appliedExitingNodes = exitingMembers;
         services.members()
-                .replaceMembers(Stream.concat(
-                                seeds.stream(),
-                                entries.values().stream()
-                                        .filter(entry -> entry.state() != MemberState.REMOVED)
-                                        .map(MemberTable.Entry::member))
-                        .toList());
+                .replaceMembers(
+                        Stream.concat(
+                                        seeds.stream(),
+                                        entries.values().stream()
+                                                .filter(entry -> entry.state() != MemberState.REMOVED)
+                                                .map(MemberTable.Entry::member))
+                                .toList(),
+                        exitingMembers);
         services.leaders().recordKnownNodeCount(entries.size());
         if (hasMovedLocalNode) {
             services.leaders().requestEpoch();

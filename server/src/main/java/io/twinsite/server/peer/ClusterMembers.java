@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterMembers {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile SortedMap<NodeId, Member> membersById = new TreeMap<>();
+    private volatile SortedMap<NodeId, Member> peersById = new TreeMap<>();
 
     public ClusterMembers(List<Member> members) {
-        replaceMembers(members);
+        replaceMembers(members, List.of());
     }
 
     public static NodeId toNodeId(NodeName name) {
@@ -43,15 +44,28 @@ public final class ClusterMembers {
                 .toList();
     }
 
-    public @Nullable Member findMember(NodeId nodeId) {
-        return membersById.get(nodeId);
+    /** Returns the members, and the removed nodes that stay connected until they exit. */
+    public List<NodeId> getPeerIds() {
+        return List.copyOf(peersById.keySet());
     }
 
-    public void replaceMembers(List<Member> members) {
-        var replacement = new TreeMap<NodeId, Member>();
-        members.forEach(member -> replacement.put(toNodeId(member.name()), member));
-        membersById = replacement;
+    /** Returns null unless {@code nodeId} is among {@link #getPeerIds}. */
+    public @Nullable Member findPeer(NodeId nodeId) {
+        return peersById.get(nodeId);
+    }
+
+    public void replaceMembers(List<Member> members, List<Member> exitingNodes) {
+        SortedMap<NodeId, Member> peers = indexByNodeId(exitingNodes);
+        membersById = indexByNodeId(members);
+        peers.putAll(membersById);
+        peersById = peers;
         listeners.forEach(Runnable::run);
+    }
+
+    private static SortedMap<NodeId, Member> indexByNodeId(List<Member> members) {
+        var index = new TreeMap<NodeId, Member>();
+        members.forEach(member -> index.put(toNodeId(member.name()), member));
+        return index;
     }
 
     /** Registers a non-blocking listener that runs after each {@link #replaceMembers}. */

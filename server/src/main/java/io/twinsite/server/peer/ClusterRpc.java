@@ -143,7 +143,7 @@ public final class ClusterRpc implements PeerListener {
     @Override
     public void onConnected(NodeId peer, int peerShardCount) {
         connectedPeers.put(peer, peerChannel.getDialedAddress(peer));
-        Member member = members.findMember(peer);
+        Member member = members.findPeer(peer);
         if (member != null) {
             reachedMembers.add(member);
         }

@@ -111,7 +111,12 @@ public final class PeerChannel {
     }
 
     private boolean writeFrame(NodeId peer, int shardIndex, FrameKind kind, byte[] buffer, int length) {
-        PeerConnection connection = connections.get(new Endpoint(peer, shardIndex));
+        var endpoint = new Endpoint(peer, shardIndex);
+        PeerConnection connection = connections.get(endpoint);
+        if (connection == null && kind == FrameKind.FORWARDED_RESPONSES) {
+            // A node that is no member may dial and forward a request, and would wait for its timeout.
+            connection = acceptedConnections.get(endpoint);
+        }
         return connection != null && connection.sendFrame(kind, buffer, length);
     }
 
@@ -134,9 +139,9 @@ public final class PeerChannel {
     }
 
     private void reconcileConnections() {
-        members.getNodeIds().forEach(this::connectPeer);
+        members.getPeerIds().forEach(this::connectPeer);
         for (PeerConnection connection : List.copyOf(connections.values())) {
-            if (members.findMember(connection.getPeer()) == null) {
+            if (members.findPeer(connection.getPeer()) == null) {
                 connection.close();
             }
         }
@@ -190,7 +195,7 @@ public final class PeerChannel {
 
     private void connectEndpoint(Endpoint endpoint) {
         NodeId peer = endpoint.node();
-        Member member = members.findMember(peer);
+        Member member = members.findPeer(peer);
         if (member == null || peer.equals(identity.self()) || connections.containsKey(endpoint)) {
             return;
         }

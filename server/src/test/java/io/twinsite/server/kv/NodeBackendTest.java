@@ -35,9 +35,11 @@ class NodeBackendTest {
 
     private List<String> listKvHostsInMapOfFirstNode() {
         services.members()
-                .replaceMembers(Stream.of("east-1", "east-2", "east-3")
-                        .map(name -> new Member(NodeName.parse(name), name, 1, 2, 3, name, null, true))
-                        .toList());
+                .replaceMembers(
+                        Stream.of("east-1", "east-2", "east-3")
+                                .map(name -> new Member(NodeName.parse(name), name, 1, 2, 3, name, null, true))
+                                .toList(),
+                        List.of());
         byte[] config = new NodeBackend(services, null, null, List.of())
                 .createClusterMap()
                 .encodeBucketConfig("shipments");

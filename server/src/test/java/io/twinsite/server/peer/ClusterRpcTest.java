@@ -149,7 +149,7 @@ final class ClusterRpcTest {
     @Test
     void closesForeignClientAndKeepsServing() throws IOException {
         try (var socket = new Socket()) {
-            socket.connect(peers.members.findMember(CALLEE).getPeerAddress().toSocketAddress());
+            socket.connect(peers.members.findPeer(CALLEE).getPeerAddress().toSocketAddress());
             socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
 
             assertThat(socket.getInputStream().read()).isEqualTo(-1);

@@ -38,7 +38,7 @@ final class LoopbackPeers implements AutoCloseable {
                 .localAddress();
         memberList.add(new Member(
                 NodeName.parse(node.toString()), Address.LOOPBACK_HOST, 1, 2, address.getPort(), "rack", null, true));
-        members.replaceMembers(memberList);
+        members.replaceMembers(memberList, List.of());
         channels.forEach(PeerChannel::startDialing);
     }
 

@@ -41,7 +41,7 @@ final class PeerAcceptorTest {
 
             try (var socket = new Socket(
                     InetAddress.getLoopbackAddress(),
-                    peers.members.findMember(NODE).peerPort())) {
+                    peers.members.findPeer(NODE).peerPort())) {
                 socket.getOutputStream().write(ByteBufUtil.getBytes(Preamble.encode(PeerChannel.RPC_CHANNEL_INDEX)));
 
                 assertThat(listenerResult).succeedsWithin(Duration.ofMinutes(1));

@@ -93,7 +93,7 @@ final class PeerChannelTest {
     void remembersAddressAtWhichItReachedPeer() throws InterruptedException {
         var lower = new RecordingShard(LOWER_NODE);
         new RecordingShard(HIGHER_NODE).awaitEvents("connected");
-        Member member = peers.members.findMember(HIGHER_NODE);
+        Member member = peers.members.findPeer(HIGHER_NODE);
         var staged = new Member(member.name(), member.host(), 3, 4, 5, member.rack(), null, true);
 
         while (!lower.rpc.hasReachedMember(member)) {
@@ -103,22 +103,45 @@ final class PeerChannelTest {
         assertThat(lower.rpc.hasReachedMember(staged)).isFalse();
     }
 
+    @Test
+    void sendsOnlyResponsesToNodeThatIsNoMember() throws InterruptedException {
+        var lower = new RecordingShard(LOWER_NODE);
+        var higher = new RecordingShard(HIGHER_NODE, new ClusterMembers(List.of()));
+        lower.awaitEvents("connected");
+        lower.sendFrame(HIGHER_NODE);
+        higher.frameConnections.take();
+
+        higher.sendFrame(LOWER_NODE);
+        higher.sendFrame(LOWER_NODE, FrameKind.FORWARDED_RESPONSES);
+
+        assertThat(lower.frameKinds.take()).isEqualTo(FrameKind.FORWARDED_RESPONSES);
+    }
+
     private final class RecordingShard implements PeerListener {
         final BlockingQueue<PeerConnection> frameConnections = new LinkedBlockingQueue<>();
+        final BlockingQueue<FrameKind> frameKinds = new LinkedBlockingQueue<>();
         final BlockingQueue<String> events = new LinkedBlockingQueue<>();
         final PeerChannel channel;
         final ClusterRpc rpc;
 
         RecordingShard(NodeId node) {
+            this(node, peers.members);
+        }
+
+        RecordingShard(NodeId node, ClusterMembers members) {
             PeerIdentity identity = LoopbackPeers.createIdentity(node);
-            rpc = new ClusterRpc(peers.createEventLoop(), identity, peers.members);
+            rpc = new ClusterRpc(peers.createEventLoop(), identity, members);
             channel = new PeerChannel(
-                    PeerChannel.FIRST_SHARD_CHANNEL_INDEX, peers.createEventLoop(), identity, peers.members, this);
+                    PeerChannel.FIRST_SHARD_CHANNEL_INDEX, peers.createEventLoop(), identity, members, this);
             peers.startNode(node, List.of(rpc.getPeerChannel(), channel));
         }
 
         void sendFrame(NodeId peer) {
-            channel.getEventLoop().execute(() -> channel.sendFrame(peer, 0, FrameKind.RAFT, new byte[1], 1));
+            sendFrame(peer, FrameKind.RAFT);
+        }
+
+        void sendFrame(NodeId peer, FrameKind kind) {
+            channel.getEventLoop().execute(() -> channel.sendFrame(peer, 0, kind, new byte[1], 1));
         }
 
         void awaitEvents(String... expectedEvents) throws InterruptedException {
@@ -130,6 +153,7 @@ final class PeerChannelTest {
         @Override
         public void onFrame(PeerConnection connection, FrameKind kind, byte[] buffer, int length) {
             frameConnections.add(connection);
+            frameKinds.add(kind);
         }
 
         @Override
