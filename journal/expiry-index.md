@@ -49,10 +49,12 @@ Not measured: 100 million documents, records that are not in the page cache, and
 
 - An expiry is a `delete` line with `expired` in the HTTP feed, so that existing consumers remove their copies unchanged.
 - `getAndTouch` first read the committed state after its write, and so returned a later write of the same entry; an
-  independent test found that. It now takes the version when it is evaluated. A queued one still reads at its commit, because
-  it would otherwise have to carry up to 20 MiB to another node after a failover. It is repeated if that read finds another
-  version or the leader has changed, so it can touch twice.
-- A repaired tombstone loses its expiry time, because the repair protocol cannot tell a copy of it from an empty document.
+  independent test found that. It now takes the version when it is evaluated. A queued one at first read at its commit and
+  was repeated if that found another version, so it could touch twice. It now takes the version in the drain. If another node
+  drains it, the reply carries the document. An ambiguous error instead failed 3 of 200 seeds, because a planned handover
+  must leave no outcome unknown.
+- The repair protocol cannot tell a copy of an expired tombstone from an empty document, so the expiry time travels with the
+  tombstone's metadata.
 - The simulator has expiry in seeds 300 to 499 of every 500, which leaves the first 300 of CI as they were. With every third
   seed instead, those 300 no longer reached a rare path (`recovery.reinserted_items`).
 

@@ -117,6 +117,7 @@ final class PartitionLeader {
                 documents,
                 localWriter,
                 expirer,
+                expiredReads,
                 damageCheck,
                 conflicts.getWinners(),
                 resolver::resolveMutation));
@@ -268,13 +269,10 @@ final class PartitionLeader {
         }
     }
 
-    // The write's commit confirms the leadership for the read. A repeated write must not fail its own CAS.
+    // The write's commit confirms the leadership for the read.
     private void submitReturningWrite(Request.Write write, Consumer<Response> callback) {
         var key = write.key();
-        var reply = new ReadAfterWrite(
-                callback,
-                listener -> answerRead(Request.Get.ofContent(key), !state.isClosed(), listener),
-                write.isUnconditional() ? () -> submit(write, callback) : () -> callback.accept(Replies.AMBIGUOUS));
+        var reply = new ReadAfterWrite(callback);
         long effectNumber = state.getNextEffectNumber();
         locks.submitWrite(write, reply);
         if (!state.isUnchangedSince(key, effectNumber)) {

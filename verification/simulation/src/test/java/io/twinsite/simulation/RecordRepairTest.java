@@ -6,6 +6,7 @@ import static io.twinsite.simulation.ScenarioCluster.hasError;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
@@ -115,12 +116,16 @@ class RecordRepairTest {
         var leader = getLeader();
         assertThat(ReplicaRecovery.of(leader.partition()).getRecords().readContentCopy(KEY, version, true))
                 .isNull();
+        Content expectedContent =
+                ((Response.Found) getDocument(EAST)).document().content();
+        assertThat(expectedContent.hasExpiry()).isTrue();
 
         flipBits(List.of(leader.node()), KEY_TEXT);
 
         assertThat(((Response.Found) getDocument(EAST)).document().metadata())
                 .extracting(DocumentMetadata::version, DocumentMetadata::deleted)
                 .containsExactly(version, true);
+        assertThat(((Response.Found) getDocument(EAST)).document().content()).isEqualTo(expectedContent);
         assertThat(getStatus(leader).repairedRecordCount()).isOne();
     }
 

@@ -30,6 +30,9 @@ final class DeferredWriteCodec {
     /** Precedes the code of a write whose expiry is not the default, with the absolute time and whether it preserves. */
     private static final int EXPIRY = 9;
 
+    /** Precedes the other codes of a write that is answered with its document. */
+    private static final int RETURNS_DOCUMENT = 10;
+
     /** Is never true. It has the form of a lock token, and no release queues a client's write that has one. */
     private static final Condition WRAPPER_CONDITION = Condition.ofCas(Long.MIN_VALUE);
 
@@ -69,6 +72,9 @@ final class DeferredWriteCodec {
                 replicated.mutation().writeTo(writer);
             }
             case DeferredWrite.Local local -> {
+                if (local.write().returnsDocument()) {
+                    writer.writeByte(RETURNS_DOCUMENT);
+                }
                 if (!local.write().hasDefaultExpiry()) {
                     writer.writeByte(EXPIRY);
                     writer.writeVarLong(local.write().expiry().millis());
@@ -105,6 +111,10 @@ final class DeferredWriteCodec {
         if (code == REPLICATED) {
             return new DeferredWrite.Replicated(Mutation.readFrom(reader));
         }
+        boolean returnsDocument = code == RETURNS_DOCUMENT;
+        if (returnsDocument) {
+            code = reader.readByte();
+        }
         Expiry expiry = null;
         if (code == EXPIRY) {
             expiry = new Expiry(reader.readVarLong(), /* relative= */ false, reader.readBoolean());
@@ -126,7 +136,16 @@ final class DeferredWriteCodec {
         var replyAddress = reader.hasRemaining() ? new ReplyAddress(reader.readVarInt(), reader.readLong()) : null;
         var write = new Request.Write(key, update, condition);
         return new DeferredWrite.Local(
-                expiry == null ? write : write.withExpiry(expiry), arrivalTimestamp, replyAddress, chargedBytes);
+                new Request.Write(
+                        key,
+                        update,
+                        condition,
+                        /* replyWhenQueued= */ false,
+                        expiry == null ? write.expiry() : expiry,
+                        returnsDocument),
+                arrivalTimestamp,
+                replyAddress,
+                chargedBytes);
     }
 
     private static void writeUpdate(DeferredWrite.Local local, ByteWriter writer) {

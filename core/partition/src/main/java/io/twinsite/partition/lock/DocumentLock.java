@@ -365,7 +365,11 @@ final class DocumentLock {
             case DeferredWrite.Local local -> {
                 Response response = Replies.AMBIGUOUS;
                 try {
-                    response = applier.applyWrite(local, head.position(), head.replyAddress() != null);
+                    Response result = applier.applyWrite(local, head.position(), head.replyAddress() != null);
+                    response =
+                            result instanceof Response.Written && local.write().returnsDocument()
+                                    ? services.expiredReads().readNewestState(key, /* includesBody= */ true)
+                                    : result;
                 } finally {
                     if (head.replyAddress() != null) {
                         queue.getWaiters().sendAfterCommit(head.replyAddress(), local, response);

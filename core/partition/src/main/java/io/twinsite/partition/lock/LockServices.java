@@ -6,6 +6,7 @@ import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.document.LocalWriter;
 import io.twinsite.partition.document.PartitionClock;
 import io.twinsite.partition.expiry.DocumentExpirer;
+import io.twinsite.partition.expiry.ExpiredReads;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ public record LockServices(
         DocumentWriter documents,
         LocalWriter localWriter,
         DocumentExpirer expirer,
+        ExpiredReads expiredReads,
         DamageCheck damageCheck,
         WinnerStore winners,
         Consumer<Mutation> mutationResolver) {}

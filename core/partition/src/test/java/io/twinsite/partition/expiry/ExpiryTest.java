@@ -25,6 +25,7 @@ import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.partition.shard.SweepRate;
 import io.twinsite.partition.testing.TestSite;
 import io.twinsite.partition.testing.TestStream;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -201,8 +202,32 @@ class ExpiryTest {
 
         Content content = reply.getResponse(Response.Found.class).document().content();
         assertThat(content.expiryMillis()).isEqualTo(LATER_EXPIRY.millis());
-        assertThat(toText(content)).isEqualTo(isLocked ? "b" : "{}");
-        assertThat(getExpiryMillis(east)).isEqualTo(isLocked ? LATER_EXPIRY.millis() : EXPIRY_MILLIS);
+        assertThat(toText(content)).isEqualTo("{}");
+        assertThat(getExpiryMillis(east)).isEqualTo(EXPIRY_MILLIS);
+    }
+
+    @Test
+    void returnsOwnCasFromQueuedTouchAlthoughImportSharesItsEntry() {
+        long token = east.lockDocument(KEY);
+        var touchReply = east.submitRequest(Request.Write.ofTouch(KEY, LATER_EXPIRY, true));
+        var importReply = east.submitRequest(createImport(KEY, null, Condition.EXISTS));
+
+        east.executeRequest(new Request.Unlock(KEY, token));
+
+        assertThat(touchReply.getResponse(Response.Found.class).getVisibleCas())
+                .isLessThan(importReply.getWritten().cas());
+    }
+
+    @Test
+    void returnsDocumentFromQueuedTouchThatNextLeaderApplied() {
+        east.lockDocument(KEY);
+        var reply = east.executeRequest(Request.Write.ofTouch(KEY, LATER_EXPIRY, true));
+
+        east.failOver(0);
+        east.runFor(TestSite.LOCK_DURATION.plus(SWEEP_TIME));
+
+        assertThat(reply.getResponse(Response.Found.class)).isEqualTo(east.getDocument(KEY));
+        assertThat(getExpiryMillis(east)).isEqualTo(LATER_EXPIRY.millis());
     }
 
     @Test
@@ -309,14 +334,47 @@ class ExpiryTest {
         east.executeRequest(createPut(distantKey, "{}")
                 .withExpiry(Expiry.ofDuration(Duration.ofHours(2).toMillis())));
 
-        east.stepWallClocks(Duration.ofDays(1));
-        east.forgetOtherSitesTime();
-        east.restartReplicas();
-        east.runFor(SWEEP_TIME);
+        restartWithoutLink(Duration.ofDays(1));
 
         assertThat(east.getStatus().documentCount()).isEqualTo(2);
         assertThat(isLive(east)).isFalse();
         assertThat(east.getBody(distantKey)).isEqualTo("{}");
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "live at west")
+    void convergesIfClocksOfNewClusterAreCorrectedBetweenSweeps() {
+        // Both clocks have been a day ahead since the cluster was created.
+        east.confirmTime();
+        east.runFor(LIFETIME.plus(SWEEP_TIME));
+
+        east.stepWallClocks(Duration.ofDays(-1));
+        west.stepWallClocks(Duration.ofDays(-1));
+        west.confirmTime();
+        runBothSites(Duration.ofMinutes(1));
+        TestStream.exchangeMutations(east, west);
+
+        assertThat(isLive(west)).as("live at west").isEqualTo(isLive(east));
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "live before its expiry time")
+    void expiresNothingEarlyAfterStartWithWrongClockWithoutLink() {
+        restartWithoutLink(Duration.ofMinutes(30));
+
+        assertThat(isLive(east)).as("live before its expiry time").isTrue();
+    }
+
+    // The node's inputs differ from those of the previous test only in the size of the step.
+    @Test
+    @ExpectedFailure(messagePattern = "live after its expiry time")
+    void expiresOnTimeAfterLongDowntimeWithoutLink() {
+        east.executeRequest(
+                Request.Write.ofTouch(KEY, Expiry.ofDuration(Duration.ofHours(2).toMillis()), false));
+
+        restartWithoutLink(Duration.ofHours(3));
+
+        assertThat(isLive(east)).as("live after its expiry time").isFalse();
     }
 
     @Test
@@ -344,6 +402,13 @@ class ExpiryTest {
         assertThat(RequestValidator.validateClusterVersion(createPut(KEY, "b").withExpiry(EXPIRY), new ClusterVersion())
                         .message())
                 .contains("both sites must be upgraded before expiry");
+    }
+
+    private void restartWithoutLink(Duration wallClockStep) {
+        east.stepWallClocks(wallClockStep);
+        east.forgetOtherSitesTime();
+        east.restartReplicas();
+        east.runFor(SWEEP_TIME);
     }
 
     private void runBothSites(Duration duration) {

@@ -282,12 +282,17 @@ public final class RecordRepair implements LostDocuments.Loss {
         DocumentMetadata metadata = key == null ? null : copy.metadataByKey().get(key);
         if (target.metadata() == null && key != null && metadata != null) {
             DocumentMetadata partial = target.partialMetadata();
-            documents.putMetadata(key, partial == null ? metadata : partial.withAttributesOf(metadata));
+            Long expiryMillis = copy.expiryMillisByTombstone().get(key);
+            if (partial == null && expiryMillis != null) {
+                documents.putDocument(new Document(key, metadata, Content.EMPTY.withExpiry(expiryMillis)));
+            } else {
+                documents.putMetadata(key, partial == null ? metadata : partial.withAttributesOf(metadata));
+            }
             markStored();
         }
     }
 
-    // A copy of the version would be the body of an expired document. Its tombstone then reads as that of a delete.
+    // An expiry time is in the record's head, so it was intact or has been copied with the metadata.
     private void restoreTombstoneContent() {
         DocumentMetadata metadata = damaged == null ? null : damaged.metadata();
         if (key != null && metadata != null && metadata.deleted()) {

@@ -97,12 +97,19 @@ public final class ReplicaRecords {
 
     public MetadataCopy readMetadataCopy(long position) {
         var metadataByKey = new TreeMap<Key, DocumentMetadata>();
+        var expiryMillisByTombstone = new TreeMap<Key, Long>();
         for (StoredDocument document : documents.inspectPosition(position)) {
             if (document.key() != null && document.metadata() != null) {
                 metadataByKey.put(document.key(), document.metadata());
+                if (document.metadata().deleted()
+                        && document.content() != null
+                        && document.content().hasExpiry()) {
+                    expiryMillisByTombstone.put(
+                            document.key(), document.content().expiryMillis());
+                }
             }
         }
-        return new MetadataCopy(getRecoveryEpoch(), getTrustedIndex(), metadataByKey);
+        return new MetadataCopy(getRecoveryEpoch(), getTrustedIndex(), metadataByKey, expiryMillisByTombstone);
     }
 
     /**

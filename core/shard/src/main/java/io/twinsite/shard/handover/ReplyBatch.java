@@ -3,6 +3,7 @@ package io.twinsite.shard.handover;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.ClusterVersion;
+import io.twinsite.model.Document;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
@@ -15,7 +16,11 @@ import java.util.List;
 
 /** The results of some queued writes of one partition. A batch without replies acknowledges the batch {@code id}. */
 record ReplyBatch(long id, int partition, List<Reply> replies) {
-    /** {@code response} is a {@link Response.Written}, a {@link Response.Counted} or a {@link Response.Failure}. */
+    private static final int FAILURE = 0;
+    private static final int SUCCESS = 1;
+    private static final int DOCUMENT = 2;
+
+    /** {@code response} is a {@link Response.Written}, {@link Response.Counted}, {@link Response.Found} or failure. */
     record Reply(long waiterId, Response response) {}
 
     static ReplyBatch decode(byte[] buffer, int length) {
@@ -75,11 +80,15 @@ record ReplyBatch(long id, int partition, List<Reply> replies) {
     }
 
     private static void writeResponse(Response response, ByteWriter writer) {
-        writer.writeBoolean(!(response instanceof Response.Failure));
         switch (response) {
             case Response.Written written -> writeSuccess(written, List.of(), writer);
             case Response.Counted counted -> writeSuccess(counted.written(), counted.counters(), writer);
+            case Response.Found found -> {
+                writer.writeByte(DOCUMENT);
+                found.document().writeTo(writer);
+            }
             case Response.Failure failure -> {
+                writer.writeByte(FAILURE);
                 writer.writeString(failure.code().name());
                 writer.writeString(failure.message());
                 writer.writeInt(failure.editIndex());
@@ -89,6 +98,7 @@ record ReplyBatch(long id, int partition, List<Reply> replies) {
     }
 
     private static void writeSuccess(Response.Written written, List<Counter> counters, ByteWriter writer) {
+        writer.writeByte(SUCCESS);
         written.version().writeTo(writer);
         writer.writeLong(written.cas());
         written.vector().writeTo(writer);
@@ -109,9 +119,17 @@ record ReplyBatch(long id, int partition, List<Reply> replies) {
     }
 
     private static Response readResponse(ByteReader reader) {
-        if (reader.readBoolean()) {
-            return readSuccess(reader);
-        }
+        int kind = reader.readByte();
+        return switch (kind) {
+            case FAILURE -> readFailure(reader);
+            case SUCCESS -> readSuccess(reader);
+            case DOCUMENT ->
+                new Response.Found(Document.readFrom(reader), /* locked= */ false, /* queuedWriteCount= */ 0);
+            default -> throw new MalformedDataException("unknown kind of reply: kind=" + kind);
+        };
+    }
+
+    private static Response readFailure(ByteReader reader) {
         String codeName = reader.readString();
         ErrorCode code = Arrays.stream(ErrorCode.values())
                 .filter(candidate -> candidate.name().equals(codeName))

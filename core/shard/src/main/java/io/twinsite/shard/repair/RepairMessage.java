@@ -18,6 +18,9 @@ record RepairMessage(int partition, long position, Payload payload) {
     private static final int CONTENT_REQUEST = 3;
     private static final int CONTENT_REPLY = 4;
 
+    /** Names an expired tombstone, which exists only from cluster version 4. */
+    private static final int METADATA_REPLY_WITH_EXPIRIES = 5;
+
     sealed interface Payload {}
 
     record MetadataRequest() implements Payload {}
@@ -36,7 +39,8 @@ record RepairMessage(int partition, long position, Payload payload) {
         int type = reader.readByte();
         Payload payload = switch (type) {
             case METADATA_REQUEST -> new MetadataRequest();
-            case METADATA_REPLY -> new MetadataReply(reader.readVarLong(), readCopy(reader));
+            case METADATA_REPLY, METADATA_REPLY_WITH_EXPIRIES ->
+                new MetadataReply(reader.readVarLong(), readCopy(reader, type == METADATA_REPLY_WITH_EXPIRIES));
             case CONTENT_REQUEST -> new ContentRequest(Key.readFrom(reader), Version.readFrom(reader));
             case CONTENT_REPLY ->
                 new ContentReply(
@@ -55,7 +59,8 @@ record RepairMessage(int partition, long position, Payload payload) {
         switch (payload) {
             case MetadataRequest _ -> writer.writeByte(METADATA_REQUEST);
             case MetadataReply(long historyId, MetadataCopy copy) -> {
-                writer.writeByte(METADATA_REPLY);
+                writer.writeByte(
+                        copy.expiryMillisByTombstone().isEmpty() ? METADATA_REPLY : METADATA_REPLY_WITH_EXPIRIES);
                 writer.writeVarLong(historyId);
                 writeCopy(copy, writer);
             }
@@ -77,8 +82,11 @@ record RepairMessage(int partition, long position, Payload payload) {
         return writer.toByteArray();
     }
 
-    private static MetadataCopy readCopy(ByteReader reader) {
-        var copy = new MetadataCopy(reader.readVarLong(), reader.readVarLong(), new TreeMap<>());
+    private static MetadataCopy readCopy(ByteReader reader, boolean hasExpiries) {
+        var copy = new MetadataCopy(reader.readVarLong(), reader.readVarLong(), new TreeMap<>(), new TreeMap<>());
+        for (int remainingCount = hasExpiries ? reader.readCount() : 0; remainingCount > 0; remainingCount--) {
+            copy.expiryMillisByTombstone().put(Key.readFrom(reader), reader.readVarLong());
+        }
         while (reader.hasRemaining()) {
             copy.metadataByKey().put(Key.readFrom(reader), DocumentMetadata.readFrom(reader));
         }
@@ -88,6 +96,13 @@ record RepairMessage(int partition, long position, Payload payload) {
     private static void writeCopy(MetadataCopy copy, ByteWriter writer) {
         writer.writeVarLong(copy.recoveryEpoch());
         writer.writeVarLong(copy.appliedIndex());
+        if (!copy.expiryMillisByTombstone().isEmpty()) {
+            writer.writeVarLong(copy.expiryMillisByTombstone().size());
+            copy.expiryMillisByTombstone().forEach((key, expiryMillis) -> {
+                key.writeTo(writer);
+                writer.writeVarLong(expiryMillis);
+            });
+        }
         copy.metadataByKey().forEach((key, metadata) -> {
             key.writeTo(writer);
             metadata.writeTo(writer);
