@@ -1,11 +1,15 @@
-"""Reads cluster.json, which `twinsite up` and `twinsite init` generate."""
+"""Reads cluster.json, which `twinsite up` and `twinsite init` generate, and the metrics of its nodes."""
 
+import base64
 import json
+import ssl
+import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 
 # `up` uses the 30 ports from the first node's KV port.
 FLOOR_PORT_OFFSET = 30
+SCRAPE_TIMEOUT_SECONDS = 120
 
 
 @dataclass(frozen=True)
@@ -31,8 +35,10 @@ class Cluster:
     def get_node(self, name: str) -> Node:
         return next(node for node in self.nodes if node.name == name)
 
-    def find_site_peers(self, node: Node) -> list[Node]:
-        return [peer for peer in self.nodes if peer.site == node.site and peer != node]
+    def find_followers(self, node: Node) -> list[Node]:
+        """Returns the next two nodes of the site, which are in the other racks."""
+        site_nodes = [peer for peer in self.nodes if peer.site == node.site]
+        return [site_nodes[(site_nodes.index(node) + distance) % len(site_nodes)] for distance in (1, 2)]
 
 
 def read_cluster(directory: Path) -> Cluster:
@@ -44,3 +50,12 @@ def read_cluster(directory: Path) -> Cluster:
             nodes.append(Node(node["name"], site["name"], host, int(kv_port), node["http_url"]))
     ca_file = directory / document["ca_file"] if "ca_file" in document else None
     return Cluster(nodes, document["username"], document["password"], ca_file)
+
+
+def fetch_metrics(cluster: Cluster, node: Node, timeout_seconds: float = SCRAPE_TIMEOUT_SECONDS) -> str:
+    credentials = base64.b64encode(f"{cluster.username}:{cluster.password}".encode()).decode()
+    context = ssl.create_default_context(cafile=cluster.ca_file)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+    opener.addheaders = [("Authorization", f"Basic {credentials}")]
+    with opener.open(f"{node.http_url}/metrics", timeout=timeout_seconds) as response:
+        return str(response.read().decode())

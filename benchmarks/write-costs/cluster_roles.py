@@ -20,8 +20,10 @@ from cold_data import evict_segments, limit_page_cache
 from cost_report import report_runs
 from latency_floor import serve_probes
 from load_client import preload_documents, run_load, wait_until_serving
+from machine_sampler import record_machine
 from node_sampler import get_jvm_options, record_samples
 
+RACK_COUNT = 3
 PORT_COUNT = 2 * FLOOR_PORT_OFFSET
 BASE_PORTS = range(20_000, 32_000, PORT_COUNT)
 # The WAL is recycled, and so in its steady state, by the end of the preload.
@@ -40,7 +42,7 @@ class Workers(ExitStack):
         cluster = read_cluster(cluster_directory)
         node = cluster.get_node(node_directory.name)
         listen_host = json.loads((node_directory / "node.json").read_text())["listen_host"]
-        self.start_worker(serve_probes, listen_host, node, cluster.find_site_peers(node), node_directory / "floor.log")
+        self.start_worker(serve_probes, listen_host, node, cluster.find_followers(node), node_directory / "floor.log")
         self.start_worker(record_samples, pid, node_directory / "data", output_directory, node.name)
 
 
@@ -89,7 +91,7 @@ def run_local(options: Namespace) -> bool:
                 evictors.start_worker(evict_segments, pid)
         run_load(options, directory, output_directory, on_measured=evictors.close)
     print(f"Logs, samples and the report as JSON: {output_directory}", file=sys.stderr)
-    return report_runs(output_directory, options.launcher, options.name)
+    return report_runs(output_directory, options.launcher, options.name, heal_time=None)
 
 
 def prepare_cluster(options: Namespace) -> bool:
@@ -97,8 +99,8 @@ def prepare_cluster(options: Namespace) -> bool:
         raise SystemExit(f"both sites need the same number of hosts: host_count={len(options.hosts)}")
     names = [f"{site}-{index + 1}" for site in ("east", "west") for index in range(len(options.hosts) // 2)]
     nodes = [
-        {"name": name, "host": host, "kv_port": options.base_port}
-        for name, host in zip(names, options.hosts, strict=True)
+        {"name": name, "host": host, "kv_port": options.base_port, "rack": f"rack-{index % RACK_COUNT + 1}"}
+        for index, (name, host) in enumerate(zip(names, options.hosts, strict=True))
     ]
     inventory = {
         "partition_count": options.partitions,
@@ -124,7 +126,9 @@ def install_configuration(options: Namespace, node_directory: Path) -> Path:
 
 
 def run_node(options: Namespace) -> bool:
-    name = read_cluster(options.cluster).nodes[options.index].name
+    cluster = read_cluster(options.cluster)
+    node = cluster.nodes[options.index]
+    name = node.name
     node_directory = options.directory / name
     options.output.mkdir(parents=True, exist_ok=True)
     command = [options.launcher, "server", "--config", install_configuration(options, node_directory)]
@@ -133,6 +137,7 @@ def run_node(options: Namespace) -> bool:
     with subprocess.Popen(command, env=environment) as server, Workers() as workers:
         workers.callback(server.terminate)
         workers.observe_node(options.cluster, node_directory, server.pid, options.output)
+        workers.start_worker(record_machine, server.pid, cluster, node, node_directory, options.output)
         if options.cold:
             # A starting node takes its memory faster than the balloon would yield it.
             wait_until_serving(options.launcher, options.cluster)

@@ -6,15 +6,16 @@ import re
 import subprocess
 from collections import Counter, defaultdict
 from pathlib import Path
-from typing import Any
 
-Json = dict[str, Any]
+from machine_report import Json, summarize_machines
 
 # Compaction and scrubs. The WAL's scrub runs on a virtual thread, whose carriers are a ForkJoinPool.
 BACKGROUND_THREAD_PATTERN = re.compile(r"engine-gc|engine-reclaim|rocksdb|ForkJoinPool|.*scrub")
 PAUSE_PATTERN = re.compile(r"^\[(\d+)ms\].* Pause (\w+).* ([\d.]+)ms$", re.MULTILINE)
 PERCENTILES = {"p50": 0.5, "p99": 0.99, "p99.9": 0.999}
 MIN_PRINTED_SHARE = 0.01
+WINDOW_SECONDS = 10
+FAILURE_KINDS = ("refused", "indeterminate", "unsent")
 
 
 def read_bench_report(run_file: Path, directory: Path, launcher: Path) -> Json:
@@ -27,13 +28,14 @@ def read_bench_report(run_file: Path, directory: Path, launcher: Path) -> Json:
 
 
 def find_sample_pairs(directory: Path, run: Json) -> list[tuple[Json, Json]]:
-    """Returns each node's samples at the start and at the end of the measured period."""
+    """Returns each node's samples at the start and at the end of the measured period, or of each process within it."""
     pairs = []
     for file in directory.rglob("*.samples.jsonl"):
-        samples = {sample["time"]: sample for sample in map(json.loads, file.read_text().split("\n")[:-1])}
-        if run["start_time"] in samples and run["end_time"] in samples:
-            pairs.append((samples[run["start_time"]], samples[run["end_time"]]))
-    if len(pairs) != run["node_count"]:
+        all_samples = map(json.loads, file.read_text().split("\n")[:-1])
+        samples = [sample for sample in all_samples if run["start_time"] <= sample["time"] <= run["end_time"]]
+        if samples:
+            pairs.append((samples[0], samples[-1]))
+    if len(pairs) < run["node_count"]:
         raise SystemExit(f"samples are missing: sampled_node_count={len(pairs)}, node_count={run['node_count']}")
     return pairs
 
@@ -111,7 +113,20 @@ def summarize_threads(pairs: list[tuple[Json, Json]], write_count: int) -> dict[
     }
 
 
-def create_report(run_file: Path, directory: Path, launcher: Path) -> Json:
+def summarize_windows(windows: list[Json]) -> Json:
+    return {
+        f"{index * WINDOW_SECONDS} s": {
+            "writes/s": window["acknowledged_count"] / WINDOW_SECONDS,
+            **{kind: window[f"{kind}_count"] for kind in FAILURE_KINDS},
+            "write_p50": window["write_latency"]["p50_millis"],
+            "write_p99": window["write_latency"]["p99_millis"],
+            "lag_p99": window["replication_lag"]["p99_millis"],
+        }
+        for index, window in enumerate(windows)
+    }
+
+
+def create_report(run_file: Path, directory: Path, launcher: Path, heal_time: float | None) -> Json:
     run = json.loads(run_file.read_text())
     bench = read_bench_report(run_file, directory, launcher)
     load, pairs = bench["load"], find_sample_pairs(directory, run)
@@ -122,6 +137,8 @@ def create_report(run_file: Path, directory: Path, launcher: Path) -> Json:
     for first, last in pairs:
         increases.update(last["counters"])
         increases.subtract(first["counters"])
+    sampled_seconds = sum(last["time"] - first["time"] for first, last in pairs)
+    total_ticks = sum(increases[state] for state in ("busy", "idle", "iowait", "stolen"))
     background_reads = sum(row["page_reads"] for name, row in threads.items() if BACKGROUND_THREAD_PATTERN.match(name))
     return {
         "name": run_file.name.removesuffix(".run.json"),
@@ -129,14 +146,15 @@ def create_report(run_file: Path, directory: Path, launcher: Path) -> Json:
         "run": {
             "seconds": load["duration_seconds"],
             "writes_per_second": load["writes_per_second"],
-            "failed_requests": sum(load["total"][f"{kind}_count"] for kind in ("refused", "indeterminate", "unsent")),
+            "failed_requests": sum(load["total"][f"{kind}_count"] for kind in FAILURE_KINDS),
             "imports_with_warmup": bench["figures"].get("import_count", 0),
             "pending_imports": bench["figures"].get("pending_import_count", 0),
             "worst_window_write_p99_ms": max(window["write_latency"]["p99_millis"] for window in load["windows"]),
-            "machine_busy_percent": 100 - 100 * increases["idle_ticks"] / increases["total_ticks"],
-            "machine_stolen_percent": 100 * increases["stolen_ticks"] / increases["total_ticks"],
+            "machine_busy_percent": 100 - 100 * (increases["idle"] + increases["iowait"]) / total_ticks,
+            "machine_stolen_percent": 100 * increases["stolen"] / total_ticks,
+            "sampled_node_percent": 100 * sampled_seconds / run["node_count"] / (run["end_time"] - run["start_time"]),
             "min_node_data_mb": min(last["data_bytes"] for _, last in pairs) / 1e6,
-            "mean_node_live_mb": run.get("live_bytes", 0) / len(pairs) / 1e6,
+            "mean_node_live_mb": run.get("live_bytes", 0) / run["node_count"] / 1e6,
             "max_page_cache_mb": max(last["page_cache_bytes"] for _, last in pairs) / 1e6,
             "max_node_anonymous_mb": max(last["anonymous_bytes"] for _, last in pairs) / 1e6,
         },
@@ -152,14 +170,16 @@ def create_report(run_file: Path, directory: Path, launcher: Path) -> Json:
             "link_bytes": load["link_bytes_per_write"],
         },
         "latency_ms": summarize_latency(bench, run),
-        "stages_ms": summarize_histograms(run["histograms"]),
+        # A restart resets a node's histograms.
+        "stages_ms": summarize_histograms(run["histograms"] if len(pairs) == run["node_count"] else {}),
         "collections": summarize_pauses(directory, run),
         "threads_per_write": {
             name: row
             for name, row in threads.items()
             if any(value > MIN_PRINTED_SHARE * totals[column] for column, value in row.items())
         },
-    }
+        "windows": summarize_windows(load["windows"]),
+    } | summarize_machines(directory, run, heal_time)
 
 
 def format_number(value: float | None) -> str:
@@ -179,17 +199,26 @@ def print_report(report: Json) -> None:
     print(f"== {report['name']}: {len(report['violations'])} violations", *report["violations"], sep="\n")
     for title in ("run", "per_write"):
         print_table(title, {name: {"": value} for name, value in report[title].items()})
-    for title in ("latency_ms", "stages_ms", "collections", "threads_per_write"):
+    for title in (
+        "latency_ms",
+        "stages_ms",
+        "collections",
+        "threads_per_write",
+        "windows",
+        "machines",
+        "slowest_nodes",
+        "phase_seconds",
+    ):
         if report[title]:
             print_table(title, report[title])
 
 
-def report_runs(directory: Path, launcher: Path, name_pattern: str) -> bool:
+def report_runs(directory: Path, launcher: Path, name_pattern: str, heal_time: float | None) -> bool:
     """Prints the matching runs, saves each as NAME.report.json, and returns whether every promise held."""
     run_files = sorted(directory.rglob(f"{name_pattern}.run.json"))
     if not run_files:
         raise SystemExit(f"no run was found: directory={directory}, name={name_pattern}")
-    reports = [create_report(run_file, directory, launcher) for run_file in run_files]
+    reports = [create_report(run_file, directory, launcher, heal_time) for run_file in run_files]
     for report in reports:
         (directory / f"{report['name']}.report.json").write_text(json.dumps(report, indent=2))
         print_report(report)

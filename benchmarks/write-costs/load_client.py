@@ -1,28 +1,25 @@
 """Runs `twinsite bench` and, during its measured period, the latency floor's probe."""
 
-import base64
 import json
 import re
-import ssl
 import subprocess
 import sys
 import time
-import urllib.request
 from argparse import Namespace
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 
-from cluster_file import Cluster, Node, read_cluster
+from cluster_file import Cluster, fetch_metrics, read_cluster
 from latency_floor import measure_floor
 from node_sampler import get_next_sample_time
 
 BENCH_START_SECONDS = 8
 SERVING_TIMEOUT_SECONDS = 300
-SCRAPE_TIMEOUT_SECONDS = 120
 # With uniform keys, cleaning starts after one write per document, and its output still grows after three.
 AGING_WRITES_PER_DOCUMENT = 4
 AGING_CONCURRENCY = 2048
@@ -86,6 +83,8 @@ def preload_documents(options: Namespace, cluster_directory: Path) -> None:
 
 def age_documents(options: Namespace, cluster_directory: Path, *arguments: str) -> None:
     """Writes at saturation until cleaning is steady. Each run's duration follows from the previous one's rate."""
+    if not options.aging:
+        return
     cluster = read_cluster(cluster_directory)
     write_count = sum_metric(cluster, "store_local_writes_total")
     end_write_count = write_count + options.aging * sum_metric(cluster, "documents") / 2
@@ -104,15 +103,6 @@ def age_documents(options: Namespace, cluster_directory: Path, *arguments: str) 
         duration_seconds = min(MAX_AGING_SECONDS, FIRST_AGING_SECONDS // 2 + remaining_count // rate)
 
 
-def fetch_metrics(cluster: Cluster, node: Node) -> str:
-    credentials = base64.b64encode(f"{cluster.username}:{cluster.password}".encode()).decode()
-    context = ssl.create_default_context(cafile=cluster.ca_file)
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
-    opener.addheaders = [("Authorization", f"Basic {credentials}")]
-    with opener.open(f"{node.http_url}/metrics", timeout=SCRAPE_TIMEOUT_SECONDS) as response:
-        return str(response.read().decode())
-
-
 def sum_metric(cluster: Cluster, name: str) -> int:
     """Returns the sum over all nodes; 0 if the release lacks the metric."""
     pattern = re.compile(rf"^twinsite_{name}\{{.*\}} (\d\S*)$", re.MULTILINE)
@@ -122,8 +112,10 @@ def sum_metric(cluster: Cluster, name: str) -> int:
 def scrape_histograms(cluster: Cluster) -> Counter[str]:
     """Returns all nodes' sums by `HISTOGRAM UPPER_BOUND` and `HISTOGRAM sum`. Releases before 0.2.0 have none."""
     totals: Counter[str] = Counter()
-    for node in cluster.nodes:
-        for name, suffix, labels, value in HISTOGRAM_PATTERN.findall(fetch_metrics(cluster, node)):
+    with ThreadPoolExecutor() as executor:
+        for name, suffix, labels, value in HISTOGRAM_PATTERN.findall(
+            "".join(executor.map(partial(fetch_metrics, cluster), cluster.nodes))
+        ):
             bound = dict(LABEL_PATTERN.findall(labels)).get("le", suffix)
             totals[f"{name} {bound}"] += round(float(value) * (1e6 if suffix == "sum" else 1))
     return totals

@@ -16,8 +16,8 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from cluster_file import Cluster, Node, read_cluster
-from load_client import create_bench_command, fetch_metrics, sum_metric
+from cluster_file import Cluster, Node, fetch_metrics, read_cluster
+from load_client import create_bench_command, sum_metric
 from node_sampler import (
     fetch_allocated_bytes,
     measure_directory_bytes,

@@ -45,6 +45,11 @@ def measure_directory_bytes(directory: Path) -> int:
     return total_bytes
 
 
+def read_process_ticks(directory: Path) -> dict[str, int]:
+    fields = (directory / "stat").read_text().rpartition(") ")[2].split()
+    return {"user": int(fields[11]), "kernel": int(fields[12])}
+
+
 def read_thread(task_directory: Path) -> tuple[str, dict[str, int]]:
     """Returns a thread's name without its numbers, and its counters."""
     name, _, statistics = (task_directory / "stat").read_text().partition("(")[2].rpartition(") ")
@@ -90,7 +95,7 @@ def read_sent_packets(pid: int, socket_filter: str = "") -> dict[str, int]:
 
 def read_machine_ticks() -> dict[str, int]:
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    return {"total_ticks": sum(ticks), "idle_ticks": ticks[3] + ticks[4], "stolen_ticks": ticks[7]}
+    return {"busy": sum(ticks[:3] + ticks[5:7]), "idle": ticks[3], "iowait": ticks[4], "stolen": ticks[7]}
 
 
 class NodeSampler:
@@ -129,6 +134,6 @@ def record_samples(pid: int, data_directory: Path, output_directory: Path, node_
         while Path(f"/proc/{pid}").exists():
             sample_time = get_next_sample_time(time.time())
             sleep_until(sample_time)
-            # The node may be starting or exiting. The report refuses a run that lacks a sample.
+            # The node may be starting or exiting. The report shows the share of the period that was sampled.
             with suppress(FileNotFoundError, ProcessLookupError, ConnectionError):
                 print(json.dumps({"time": sample_time} | sampler.take_sample()), file=output, flush=True)

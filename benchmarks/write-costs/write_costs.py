@@ -87,7 +87,7 @@ def run_client(options: Namespace) -> bool:
 
 
 def run_report(options: Namespace) -> bool:
-    return report_runs(options.directory, options.launcher, options.name)
+    return report_runs(options.directory, options.launcher, options.name, options.healed_at)
 
 
 def create_parser() -> ArgumentParser:
@@ -146,6 +146,7 @@ def create_parser() -> ArgumentParser:
     report = add_command("report", run_report, "print the runs in a directory that holds all machines' output")
     report.add_argument("directory", type=parse_path)
     report.add_argument("--name", default="*", help="glob pattern of the runs")
+    report.add_argument("--healed-at", type=float, help="Unix time at which a link cut ended, to time its replay")
     return parser
 
 
