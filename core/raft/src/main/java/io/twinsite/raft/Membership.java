@@ -5,7 +5,6 @@ import io.twinsite.model.ByteWriter;
 import io.twinsite.model.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -26,8 +25,7 @@ public record Membership(List<Integer> voters, List<Integer> learners, int prefe
     public Membership {
         voters = voters.stream().sorted().toList();
         learners = learners.stream().sorted().toList();
-        // A report from release 0.2.0 or earlier lacks this component.
-        tieBreakers = List.copyOf(Objects.requireNonNullElse(tieBreakers, List.of()));
+        tieBreakers = List.copyOf(tieBreakers);
         if (!tieBreakers.isEmpty()
                 && 2 * voters.stream().filter(tieBreakers::contains).count() != voters.size()) {
             throw new MalformedDataException(

@@ -55,14 +55,6 @@ class RpcCodecTest {
     }
 
     @Test
-    void decodesLockOfEarlierReleaseAsUnconditional() {
-        byte[] bytes = RpcCodec.encodeValue(Map.of("Lock", Map.of("key", KEY, "durationMillis", 1000)));
-
-        assertThat(RpcCodec.decodeValue(bytes, 0, Request.class))
-                .isEqualTo(new Request.Lock(KEY, 1000, Condition.NONE));
-    }
-
-    @Test
     void preservesEveryKindOfResponse() {
         var attributes = Attributes.fromMap(new TreeMap<>(Map.of("_import", "{}")));
         var document = new Document(

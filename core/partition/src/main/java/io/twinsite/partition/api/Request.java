@@ -2,7 +2,6 @@ package io.twinsite.partition.api;
 
 import io.twinsite.model.Key;
 import java.util.List;
-import java.util.Objects;
 
 /** A client's operation on one document. Any request may be answered with a {@link Response.Failure}. */
 public sealed interface Request {
@@ -108,10 +107,6 @@ public sealed interface Request {
      * @param condition must hold at the grant
      */
     record Lock(Key key, long durationMillis, Condition condition) implements Request {
-        public Lock {
-            condition = Objects.requireNonNullElse(condition, Condition.NONE);
-        }
-
         public Lock(Key key, long durationMillis) {
             this(key, durationMillis, Condition.NONE);
         }

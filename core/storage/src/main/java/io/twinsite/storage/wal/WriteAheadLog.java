@@ -61,7 +61,7 @@ public final class WriteAheadLog implements AutoCloseable {
         this.segments = segments;
         this.submitListener = submitListener;
         this.writeBuffer = disk.allocateWriteBuffer();
-        var groups = WalRecovery.recoverGroups(
+        var groups = WalReplay.recoverGroups(
                 segments, segments.getSharedFiles().recoverFiles(), options.retainedSegmentCount());
         this.activeSegment = segments.startInitialSegment(writeBuffer);
         for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies the retained segments after a restart, and replays them into the group indexes. */
-final class WalRecovery implements WalBatch.RecordVisitor {
+final class WalReplay implements WalBatch.RecordVisitor {
     private static final int PREFETCH_DISTANCE = 2;
 
     /** The active segment and the prepared one. */
@@ -22,7 +22,7 @@ final class WalRecovery implements WalBatch.RecordVisitor {
 
     private boolean hasLostCommit;
 
-    private WalRecovery(SegmentSet segments) {
+    private WalReplay(SegmentSet segments) {
         this.segments = segments;
     }
 
@@ -33,7 +33,7 @@ final class WalRecovery implements WalBatch.RecordVisitor {
      */
     static SortedMap<Integer, GroupIndex> recoverGroups(
             SegmentSet segments, List<Integer> fileNumbers, int cachedSegmentCount) throws IOException {
-        var recovery = new WalRecovery(segments);
+        var recovery = new WalReplay(segments);
         if (!fileNumbers.isEmpty()) {
             recovery.replaySegments(fileNumbers, cachedSegmentCount);
         }
