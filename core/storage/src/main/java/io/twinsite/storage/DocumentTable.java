@@ -10,6 +10,7 @@ import io.twinsite.model.MetadataView;
 import io.twinsite.model.RecordView;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's documents and tombstones. */
@@ -113,6 +114,9 @@ public interface DocumentTable {
 
     /** Like {@link #scanDocuments}, but reads no bodies: every returned document has empty content. */
     DocumentPage scanMetadata(long position, int maxCount);
+
+    /** Captures all documents except {@code excludedKeys}, and reads no record. Far cheaper than {@link #scanDocuments} on uncached data. */
+    RecordScan openRecordScan(Set<Key> excludedKeys);
 
     /**
      * Starts loading {@code key} into memory if reading it would wait for the disk. Reads are correct without it.

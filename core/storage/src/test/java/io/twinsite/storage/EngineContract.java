@@ -113,7 +113,6 @@ public abstract class EngineContract {
 
     @Test
     void exportsPointInTimeSnapshotWhileWritesContinue() {
-        new PartitionModel().applyEntries(shard.getPartition(2), random, 300);
         model.applyEntries(storage, random, 700);
         flushShard();
         model.applyEntries(storage, random, 20);
@@ -121,27 +120,29 @@ public abstract class EngineContract {
         model.applyEntries(storage, random, 20);
         PartitionModel expected = model.copyModel();
 
+        var chunks = new ArrayList<byte[]>();
         try (SnapshotExport export = storage.openExport()) {
-            SnapshotImport snapshotImport = shard.getPartition(2).beginImport();
             while (export.hasNextChunk()) {
                 model.applyEntries(storage, random, 300);
                 flushShard();
-                snapshotImport.writeChunk(export.readNextChunk(4000));
+                chunks.add(export.readNextChunk(4000));
             }
-            snapshotImport.finishImport();
         }
-        tickUntil(() -> shard.getPartition(2).getDurableIndex() == expected.getAppliedIndex());
-
-        expected.assertMatches(shard.getPartition(2));
-        restartEngine();
-        expected.assertMatches(shard.getPartition(2));
         model.assertMatches(storage);
+        SnapshotImport snapshotImport = storage.beginImport();
+        chunks.forEach(snapshotImport::writeChunk);
+        snapshotImport.finishImport();
+        tickUntil(() -> storage.getDurableIndex() == expected.getAppliedIndex());
+
+        expected.assertMatches(storage);
+        restartEngine();
+        expected.assertMatches(storage);
     }
 
     @Test
     void reopensEmptyAfterCrashDuringImport() {
-        model.applyEntries(shard.getPartition(2), random, 300);
-        List<byte[]> chunks = exportChunks(shard.getPartition(2));
+        model.applyEntries(storage, random, 300);
+        List<byte[]> chunks = exportChunks(storage);
         chunks.forEach(storage.beginImport()::writeChunk);
         flushShard();
 
@@ -153,9 +154,21 @@ public abstract class EngineContract {
     }
 
     @Test
+    void refusesSnapshotWithDamagedRecord() {
+        storage.getDocuments().putDocument(PartitionModel.createDocument(Key.of("pallet-7"), 1, 1000));
+        byte[] chunk = exportChunks(storage).getFirst();
+
+        chunk[chunk.length / 2] ^= 1;
+
+        assertThatThrownBy(() -> storage.beginImport().writeChunk(chunk))
+                .isInstanceOf(MalformedDataException.class)
+                .hasMessageContaining("damaged record");
+    }
+
+    @Test
     void refusesSnapshotWithMissingChunk() {
-        model.applyEntries(shard.getPartition(2), random, 300);
-        List<byte[]> chunks = exportChunks(shard.getPartition(2));
+        model.applyEntries(storage, random, 300);
+        List<byte[]> chunks = exportChunks(storage);
 
         chunks.removeFirst();
 

@@ -11,12 +11,14 @@ import io.twinsite.model.Key;
 import io.twinsite.model.MetadataView;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.ExpiredKeys;
+import io.twinsite.storage.RecordScan;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,18 +31,14 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
 
     private static final int CONTENT_HEADER_BYTES = 32;
 
+    private final int partition;
     private final BufferedTable metadataTable;
     private final BufferedTable contentTable;
 
     public KeyValueDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes) {
-        this(
-                new BufferedTable(new KeySpace(partition, METADATA_SPACE_ID), store, unflushedBytes),
-                new BufferedTable(new KeySpace(partition, CONTENT_SPACE_ID), store, unflushedBytes));
-    }
-
-    private KeyValueDocuments(BufferedTable metadataTable, BufferedTable contentTable) {
-        this.metadataTable = metadataTable;
-        this.contentTable = contentTable;
+        this.partition = partition;
+        this.metadataTable = new BufferedTable(new KeySpace(partition, METADATA_SPACE_ID), store, unflushedBytes);
+        this.contentTable = new BufferedTable(new KeySpace(partition, CONTENT_SPACE_ID), store, unflushedBytes);
     }
 
     @Override
@@ -156,9 +154,12 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
     }
 
     @Override
-    public DocumentBackend.DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot) {
-        var copy = new KeyValueDocuments(metadataTable.copyOnto(storeSnapshot), contentTable.copyOnto(storeSnapshot));
-        return copy::scanDocuments;
+    public RecordScan openRecordScan(Set<Key> excludedKeys) {
+        return new DocumentListScan(
+                partition,
+                scanDocuments(ScanOrder.START, Integer.MAX_VALUE, Integer.MAX_VALUE).documents().stream()
+                        .filter(document -> !excludedKeys.contains(document.key()))
+                        .toList());
     }
 
     @Override

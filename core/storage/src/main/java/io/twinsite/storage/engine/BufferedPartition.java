@@ -144,7 +144,7 @@ final class BufferedPartition implements PartitionStorage {
 
     @Override
     public SnapshotExport openExport(Set<Key> lostKeys, Supplier<byte @Nullable []> attachments) {
-        return new SnapshotWriter(this, store.openSnapshot(partition), loader, lostKeys, attachments);
+        return new SnapshotWriter(this, shard, store.openSnapshot(partition), loader, lostKeys, attachments);
     }
 
     @Override

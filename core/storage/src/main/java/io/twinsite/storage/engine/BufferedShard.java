@@ -4,6 +4,7 @@ import io.twinsite.storage.ChangeLog;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ReadScope;
+import io.twinsite.storage.RecordScan;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StagedSnapshot;
 import io.twinsite.storage.StorageException;
@@ -19,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ public final class BufferedShard implements ShardStorage {
     private final UnflushedBytes unflushedBytes = new UnflushedBytes();
     private final List<Runnable> nextFlushCallbacks = new ArrayList<>();
     private final ChangeStore changeStore;
+    private final AtomicLong readaheadBytes = new AtomicLong();
 
     private final SortedMap<Integer, String> damageByPartition = new TreeMap<>();
     private @Nullable Flush runningFlush;
@@ -234,6 +237,14 @@ public final class BufferedShard implements ShardStorage {
     public int estimateUnreportedDamageCount() {
         return Math.ceilDiv(
                 backend.estimateUnreportedDamageCount() + (store.hasUnlocatedDamage() ? 1 : 0), options.shardCount());
+    }
+
+    ScanReadahead createReadahead(RecordScan scan) {
+        return new ScanReadahead(scan, backend.getScanExecutor(), readaheadBytes);
+    }
+
+    boolean isReadNonBlocking() {
+        return readScope.isNonBlocking();
     }
 
     boolean isDamaged(int partition) {

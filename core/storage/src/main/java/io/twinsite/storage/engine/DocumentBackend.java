@@ -1,11 +1,11 @@
 package io.twinsite.storage.engine;
 
 import io.twinsite.model.Key;
-import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /** Stores the documents of one shard. This is the part in which engines differ. */
@@ -15,6 +15,11 @@ public interface DocumentBackend {
 
     /** Called at the start of each tick of the shard. */
     default void tick() {}
+
+    /** Returns the threads that read the scans of snapshots. */
+    default Executor getScanExecutor() {
+        return Runnable::run;
+    }
 
     /** Returns whether the backend's background work waits for a flush. Throws if that work failed. */
     default boolean isFlushAwaited() {
@@ -43,8 +48,8 @@ public interface DocumentBackend {
 
     /** The documents of one partition. */
     interface Documents extends DocumentTable, BufferedComponent {
-        /** Captures the documents, given a snapshot of the store that was just taken. */
-        DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot);
+        /** Prepares an empty partition for {@code documentCount} puts. */
+        default void reserveDocuments(long documentCount) {}
 
         /** Makes {@code key}, which must be absent, exist with a record that reads as damaged. */
         void putDamagedRecord(Key key);
@@ -56,17 +61,5 @@ public interface DocumentBackend {
 
         /** Writes all of that again with the next flush. Requires {@link #canRewriteIndex}. */
         default void rewriteIndex() {}
-    }
-
-    /** A point-in-time view of one partition's documents. */
-    @FunctionalInterface
-    interface DocumentSnapshot extends AutoCloseable {
-        DocumentPage scanDocuments(long position, int maxCount, int maxBytes);
-
-        /** Omits the document with {@code fingerprint}, which is damaged, from the scans. */
-        default void excludeDocument(long fingerprint) {}
-
-        @Override
-        default void close() {}
     }
 }

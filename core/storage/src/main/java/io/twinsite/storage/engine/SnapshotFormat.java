@@ -4,7 +4,9 @@ package io.twinsite.storage.engine;
 final class SnapshotFormat {
     static final int VERSION = 1;
 
+    /** One document. Only the staged files of release 0.3.0 and earlier contain it. */
     static final int DOCUMENT = 1;
+
     static final int MUTATION = 2;
 
     /** Table ID, key and value. */
@@ -17,6 +19,12 @@ final class SnapshotFormat {
 
     /** Bytes that the state machine interprets. */
     static final int ATTACHMENT = 6;
+
+    /** The number of documents, which precedes them. */
+    static final int DOCUMENT_COUNT = 7;
+
+    /** Concatenated records, each with a document's content and all of its metadata. */
+    static final int DOCUMENT_RECORDS = 8;
 
     private SnapshotFormat() {}
 }

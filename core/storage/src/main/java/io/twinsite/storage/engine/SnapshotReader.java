@@ -6,6 +6,7 @@ import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.Mutation;
+import io.twinsite.model.RecordView;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.SnapshotImport;
 import java.util.function.Consumer;
@@ -38,6 +39,8 @@ final class SnapshotReader implements SnapshotImport {
             int tag = reader.readByte();
             switch (tag) {
                 case SnapshotFormat.DOCUMENT -> partition.getDocuments().putDocument(Document.readFrom(reader));
+                case SnapshotFormat.DOCUMENT_COUNT -> partition.getDocuments().reserveDocuments(reader.readVarLong());
+                case SnapshotFormat.DOCUMENT_RECORDS -> readDocumentRecords(reader);
                 case SnapshotFormat.LOST_DOCUMENT -> readLostDocument(reader);
                 case SnapshotFormat.MUTATION -> readMutation(reader);
                 case SnapshotFormat.RECORD -> readRecord(reader);
@@ -55,6 +58,20 @@ final class SnapshotReader implements SnapshotImport {
         }
         partition.installState(appliedIndex, header);
         partition.requestFlush(() -> {});
+    }
+
+    private void readDocumentRecords(ByteReader reader) {
+        int byteCount = reader.readVarInt();
+        int offset = reader.skipBytes(byteCount);
+        var record = new RecordView();
+        for (int endOffset = offset + byteCount; offset < endOffset; ) {
+            offset = record.wrap(reader.getBuffer(), offset, endOffset);
+            if (!record.isHeadIntact() || !record.isBodyIntact() || record.getPartition() != partition.getPartition()) {
+                throw new MalformedDataException("snapshot has a damaged record: partition=%d, itemCount=%d"
+                        .formatted(partition.getPartition(), itemCount));
+            }
+            partition.getDocuments().putEncoded(record);
+        }
     }
 
     private void readLostDocument(ByteReader reader) {

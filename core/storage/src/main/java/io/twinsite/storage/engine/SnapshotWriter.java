@@ -1,14 +1,13 @@
 package io.twinsite.storage.engine;
 
 import io.twinsite.model.ByteWriter;
-import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
-import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.MutationLog;
 import io.twinsite.storage.NotResidentException;
 import io.twinsite.storage.PartitionStorage;
+import io.twinsite.storage.RecordScan;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.SnapshotExport;
 import io.twinsite.storage.StoredDocument;
@@ -25,8 +24,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes a point-in-time view of a partition: attachments, documents, mutations, each table, then the trailer. */
 final class SnapshotWriter implements SnapshotExport {
+    /** A chunk takes a batch of documents if it holds only its version and their count, or this fraction of its size. */
+    private static final int PREFIX_DIVISOR = 8;
+
+    private static final int MAX_PREFIX_BYTES = 16;
+
     private final KeyValueStore.Snapshot storeSnapshot;
-    private final DocumentBackend.DocumentSnapshot documents;
+    private final ScanReadahead documents;
+    private final long documentCount;
+    private final BufferedShard shard;
     private final MutationLog mutationLog;
     private final List<BufferedTable> tables;
     private final long appliedIndex;
@@ -34,7 +40,7 @@ final class SnapshotWriter implements SnapshotExport {
     private final Supplier<byte @Nullable []> attachments;
 
     private final Map<Key, StoredDocument> lostDocuments = new TreeMap<>();
-    private long nextPosition = ScanOrder.START;
+
     private long nextSequence;
     private int tableId;
     private byte[] nextRecordKey = {};
@@ -46,13 +52,14 @@ final class SnapshotWriter implements SnapshotExport {
 
     SnapshotWriter(
             BufferedPartition partition,
+            BufferedShard shard,
             KeyValueStore.Snapshot storeSnapshot,
             StoreLoader loader,
             Set<Key> lostKeys,
             Supplier<byte @Nullable []> attachments) {
         var reader = loader.wrapReader(storeSnapshot);
         this.storeSnapshot = storeSnapshot;
-        this.documents = partition.getDocuments().openSnapshot(storeSnapshot);
+        this.shard = shard;
         this.mutationLog = partition.getMutationLog().copyOnto(reader);
         this.tables = IntStream.range(0, PartitionStorage.TABLE_COUNT)
                 .mapToObj(id -> partition.getTable(id).copyOnto(reader))
@@ -62,6 +69,9 @@ final class SnapshotWriter implements SnapshotExport {
         this.attachments = attachments;
         this.nextSequence = mutationLog.getFirstSequence();
         lostKeys.forEach(key -> excludeIfDamaged(partition.getDocuments(), key));
+        RecordScan scan = partition.getDocuments().openRecordScan(lostDocuments.keySet());
+        this.documentCount = scan.getDocumentCount();
+        this.documents = shard.createReadahead(scan);
     }
 
     @Override
@@ -82,6 +92,10 @@ final class SnapshotWriter implements SnapshotExport {
         var chunk = new ByteWriter();
         chunk.writeByte(SnapshotFormat.VERSION);
 
+        if (itemCount == 0) {
+            beginItem(chunk, SnapshotFormat.DOCUMENT_COUNT);
+            chunk.writeVarLong(documentCount);
+        }
         writeLostDocuments(chunk);
         try {
             writeItems(chunk, targetBytes);
@@ -94,12 +108,12 @@ final class SnapshotWriter implements SnapshotExport {
 
     @Override
     public boolean isLoading() {
-        return !lastLoad.isDone();
+        return !lastLoad.isDone() || documents.isLoading();
     }
 
     // Most tables are small or empty, so loading their first records together saves a wait for each.
     private void loadTablesOnce() {
-        if (nextPosition != ScanOrder.END || hasLoadedTables) {
+        if (!documents.isExhausted() || hasLoadedTables) {
             return;
         }
         hasLoadedTables = true;
@@ -120,8 +134,14 @@ final class SnapshotWriter implements SnapshotExport {
             if (attachment != null) {
                 beginItem(chunk, SnapshotFormat.ATTACHMENT);
                 chunk.writeBytes(attachment);
-            } else if (nextPosition != ScanOrder.END) {
-                writeDocuments(chunk, remainingBytes);
+            } else if (!documents.isExhausted()) {
+                // A batch fills a chunk.
+                if (chunk.getSize() <= Math.max(MAX_PREFIX_BYTES, targetBytes / PREFIX_DIVISOR)) {
+                    writeDocuments(chunk, targetBytes);
+                }
+                if (!documents.isExhausted()) {
+                    return;
+                }
             } else if (nextSequence <= mutationLog.getLastSequence()) {
                 writeMutations(chunk, remainingBytes);
             } else if (tableId < tables.size()) {
@@ -145,7 +165,6 @@ final class SnapshotWriter implements SnapshotExport {
         for (StoredDocument document : table.inspectPosition(ScanOrder.getPosition(key))) {
             if (document.isDamaged() && document.fingerprint() == table.computeFingerprint(key)) {
                 lostDocuments.put(key, document);
-                documents.excludeDocument(document.fingerprint());
             }
         }
     }
@@ -162,13 +181,13 @@ final class SnapshotWriter implements SnapshotExport {
         lostDocuments.clear();
     }
 
-    private void writeDocuments(ByteWriter chunk, int maxBytes) {
-        DocumentPage page = documents.scanDocuments(nextPosition, Integer.MAX_VALUE, maxBytes);
-        for (Document document : page.documents()) {
-            beginItem(chunk, SnapshotFormat.DOCUMENT);
-            document.writeTo(chunk);
+    private void writeDocuments(ByteWriter chunk, int targetBytes) {
+        ByteWriter records =
+                shard.isReadNonBlocking() ? documents.pollBatch(targetBytes) : documents.readBatch(targetBytes);
+        if (records != null) {
+            beginItem(chunk, SnapshotFormat.DOCUMENT_RECORDS);
+            chunk.writeBytes(records.getBuffer(), 0, records.getSize());
         }
-        nextPosition = page.nextPosition();
     }
 
     private void writeMutations(ByteWriter chunk, int maxBytes) {

@@ -107,16 +107,6 @@ final class ExpiryTable {
         earliestSeconds = Long.MAX_VALUE;
     }
 
-    /** Requires that this table is empty. */
-    void copyFrom(ExpiryTable source) {
-        if (source.entryCount > 0) {
-            slots = NativeMemory.allocateMemory(source.slots.byteSize()).copyFrom(source.slots);
-            slotCount = source.slotCount;
-            entryCount = source.entryCount;
-            earliestSeconds = source.earliestSeconds;
-        }
-    }
-
     private void putEntry(long position, long fingerprint, int seconds) {
         if (entryCount + 1 > slotCount * MAX_LOAD) {
             resizeTable();

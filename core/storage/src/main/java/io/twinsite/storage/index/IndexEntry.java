@@ -55,7 +55,7 @@ public record IndexEntry(
         return Location.removeTag(readTaggedLocation(slots, slot));
     }
 
-    private static long readTaggedLocation(MemorySegment slots, long slot) {
+    static long readTaggedLocation(MemorySegment slots, long slot) {
         return slots.get(LONG, slot * SLOT_BYTES + CONTENT_LOCATION_OFFSET);
     }
 

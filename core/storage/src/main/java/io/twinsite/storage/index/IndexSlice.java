@@ -177,14 +177,15 @@ final class IndexSlice {
         }
     }
 
-    IndexSlice copySlice() {
-        var copy = new IndexSlice();
-        if (entryCount > 0) {
-            copy.slots = NativeMemory.allocateMemory(slots.byteSize()).copyFrom(slots);
-            copy.homeSlotCount = homeSlotCount;
-            copy.slotCount = slotCount;
-            copy.entryCount = entryCount;
-            copy.expiries.copyFrom(expiries);
+    LocationList copyLocations() {
+        var copy = new LocationList(entryCount);
+        for (int slot = 0; slot < slotCount; slot++) {
+            if (isOccupied(slot)) {
+                copy.addEntry(
+                        IndexEntry.readPosition(slots, slot),
+                        IndexEntry.readMetadataLocation(slots, slot),
+                        IndexEntry.readTaggedLocation(slots, slot));
+            }
         }
         return copy;
     }
@@ -279,7 +280,7 @@ final class IndexSlice {
         return searchRun(slot, position);
     }
 
-    // An exponential search, because a snapshot import inserts in position order and so builds one long run.
+    // An exponential search, because insertions in position order build one long run.
     private int searchRun(int fromSlot, long position) {
         int slot = fromSlot;
         int step = 1;

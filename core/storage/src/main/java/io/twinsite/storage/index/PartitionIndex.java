@@ -16,7 +16,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * One partition's index, which also keeps the segments' live byte counts. The shard thread and the background threads
  * share it through its monitor, which is never held during I/O.
  */
-public final class PartitionIndex implements IndexView, AutoCloseable {
+public final class PartitionIndex implements AutoCloseable {
     /** A record whose attributes a write inherits stays live with its replaced body, so a larger one is read instead. */
     private static final int MAX_UNREAD_RECORD_BYTES = 4 << 10;
 
@@ -291,9 +290,19 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
         liveBytes.applyChanges();
     }
 
-    @Override
-    public List<IndexEntry> listEntries(long fromPosition, int minCount) {
-        return collectEntries(sliceIndex -> slices[sliceIndex], fromPosition, minCount);
+    /** Returns at least {@code minCount} entries in scan order, unless fewer remain. The result never splits a position. */
+    public synchronized List<IndexEntry> listEntries(long fromPosition, int minCount) {
+        var entries = new ArrayList<IndexEntry>();
+        int firstIndex = IndexSlice.getSliceIndex(fromPosition);
+        for (int index = firstIndex; index < IndexSlice.COUNT && entries.size() < minCount; index++) {
+            slices[index].collectEntries(index == firstIndex ? fromPosition : ScanOrder.START, minCount, entries);
+        }
+        return entries;
+    }
+
+    /** Sizes an empty index for {@code entryCount} entries, which may then arrive in any order without a resize. */
+    public synchronized void reserveEntries(long entryCount) {
+        Arrays.stream(slices).forEach(slice -> slice.reserveEntries((int) (entryCount / IndexSlice.COUNT)));
     }
 
     public synchronized Snapshot openSnapshot() {
@@ -406,47 +415,47 @@ public final class PartitionIndex implements IndexView, AutoCloseable {
         return discarded;
     }
 
-    private synchronized List<IndexEntry> collectEntries(
-            IntFunction<IndexSlice> sliceSource, long fromPosition, int minCount) {
-        var entries = new ArrayList<IndexEntry>();
-        int firstIndex = IndexSlice.getSliceIndex(fromPosition);
-        for (int index = firstIndex; index < IndexSlice.COUNT && entries.size() < minCount; index++) {
-            sliceSource
-                    .apply(index)
-                    .collectEntries(index == firstIndex ? fromPosition : ScanOrder.START, minCount, entries);
-        }
-        return entries;
-    }
-
     private static void forEachLocation(List<IndexSlice> sourceSlices, LongConsumer consumer) {
         sourceSlices.forEach(slice -> slice.forEachEntry(
                 entry -> IndexEntry.forEachLocation(entry.metadataLocation, entry.contentLocation, consumer)));
     }
 
-    /** A point-in-time view that copies each slice just before its first change. */
-    public final class Snapshot implements IndexView, AutoCloseable {
-        private final @Nullable IndexSlice[] copies = new IndexSlice[IndexSlice.COUNT];
+    /** A point-in-time view that copies the locations of each slice just before its first change. */
+    public final class Snapshot implements AutoCloseable {
+        private final @Nullable LocationList[] copies = new LocationList[IndexSlice.COUNT];
+        private final long entryCount =
+                Arrays.stream(slices).mapToLong(IndexSlice::getEntryCount).sum();
 
         private Snapshot() {}
 
-        @Override
-        public List<IndexEntry> listEntries(long fromPosition, int minCount) {
-            return collectEntries(
-                    index -> Objects.requireNonNullElse(copies[index], slices[index]), fromPosition, minCount);
+        public long getEntryCount() {
+            return entryCount;
+        }
+
+        /** Returns a list per slice, which is valid until {@link #close}. Holds the monitor for one slice at a time. */
+        public List<LocationList> copySlices() {
+            var lists = new ArrayList<LocationList>();
+            for (int sliceIndex = 0; sliceIndex < IndexSlice.COUNT; sliceIndex++) {
+                synchronized (PartitionIndex.this) {
+                    preserveSlice(sliceIndex);
+                    lists.add(Objects.requireNonNull(copies[sliceIndex]));
+                }
+            }
+            return lists;
         }
 
         @Override
         public void close() {
             synchronized (PartitionIndex.this) {
-                snapshots.remove(this);
-                // A readahead may still be listing the copies.
-                Arrays.stream(copies).filter(Objects::nonNull).forEach(IndexSlice::clear);
+                if (snapshots.remove(this)) {
+                    Arrays.stream(copies).filter(Objects::nonNull).forEach(LocationList::freeMemory);
+                }
             }
         }
 
         private void preserveSlice(int sliceIndex) {
             if (copies[sliceIndex] == null) {
-                copies[sliceIndex] = slices[sliceIndex].copySlice();
+                copies[sliceIndex] = slices[sliceIndex].copyLocations();
             }
         }
     }

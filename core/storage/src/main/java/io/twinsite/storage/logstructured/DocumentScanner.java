@@ -5,31 +5,24 @@ import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.engine.PageBuilder;
 import io.twinsite.storage.index.IndexEntry;
-import io.twinsite.storage.index.IndexView;
+import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.segment.SegmentTable;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Reads pages of documents. A non-blocking read ends its page at a record that is not in memory, and loads from there. */
 final class DocumentScanner {
     private static final int ENTRIES_PER_STEP = 64;
 
-    private final IndexView index;
+    private final PartitionIndex index;
     private final DocumentReader reader;
     private final DocumentLoader loader;
     private final Readahead readahead;
-    private final Set<Long> excludedFingerprints = new HashSet<>();
 
-    DocumentScanner(IndexView index, DocumentReader reader, DocumentLoader loader, SegmentTable segments) {
+    DocumentScanner(PartitionIndex index, DocumentReader reader, DocumentLoader loader, SegmentTable segments) {
         this.index = index;
         this.reader = reader;
         this.loader = loader;
         this.readahead = new Readahead(index, segments);
-    }
-
-    void excludeDocument(long fingerprint) {
-        excludedFingerprints.add(fingerprint);
     }
 
     DocumentPage scanPage(long fromPosition, int maxCount, int maxBytes, boolean includesContent) {
@@ -37,9 +30,7 @@ final class DocumentScanner {
         List<IndexEntry> entries = index.listEntries(fromPosition, ENTRIES_PER_STEP);
         while (!entries.isEmpty()) {
             for (IndexEntry entry : entries) {
-                if (!excludedFingerprints.isEmpty() && excludedFingerprints.contains(entry.fingerprint())) {
-                    continue;
-                }
+
                 if (page.isFullBefore(entry.position())) {
 
                     return page.buildPage(entry.position());

@@ -163,12 +163,15 @@ public final class LogStructuredEngine implements StorageEngine {
                 segments, indexes, compactor, epochs, environment.createScrubTracker(), options.flushInterval());
         var indexScrubber = addResource(new IndexScrubber(
                 indexFiles, options.flushInterval(), environment.getClock().getNanos()));
+        var scanThreads = environment.createExecutor("engine-readahead", Prefetcher.SCAN_THREAD_COUNT);
         var shared = new SharedComponents(
                 segments,
                 indexes,
                 loadFingerprintHasher(),
                 new Prefetcher(segments, environment.createExecutor("engine-prefetch", Prefetcher.THREAD_COUNT)),
-                new Prefetcher(segments, environment.createExecutor("engine-readahead", Prefetcher.SCAN_THREAD_COUNT)),
+                new Prefetcher(segments, scanThreads),
+                scanThreads,
+                new FileOrderScans(segments, epochs),
                 epochs,
                 new GarbageCollector(
                         segments,
@@ -210,6 +213,8 @@ public final class LogStructuredEngine implements StorageEngine {
                     storeThreads);
             shards.add(shard);
         }
+        // A scan may read the buffers of the shards, so it closes first.
+        var _ = addResource(shared.scans());
         if (logSegments != null) {
             logSegments.attachToLog();
         }

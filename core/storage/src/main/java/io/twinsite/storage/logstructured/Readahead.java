@@ -1,7 +1,7 @@
 package io.twinsite.storage.logstructured;
 
 import io.twinsite.storage.index.IndexEntry;
-import io.twinsite.storage.index.IndexView;
+import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.ReadPlan;
 import io.twinsite.storage.segment.SegmentTable;
@@ -24,13 +24,13 @@ final class Readahead {
     /** Bounds the time for which the index's monitor is held. */
     private static final int ENTRIES_PER_STEP = 256;
 
-    private final IndexView index;
+    private final PartitionIndex index;
     private final SegmentTable segments;
     private int recordLimit = MAX_RECORD_COUNT;
     private long startPosition;
     private long lastPosition;
 
-    Readahead(IndexView index, SegmentTable segments) {
+    Readahead(PartitionIndex index, SegmentTable segments) {
         this.index = index;
         this.segments = segments;
     }

@@ -12,6 +12,7 @@ import io.twinsite.model.RecordView;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.ExpiredKeys;
 import io.twinsite.storage.ReadScope;
+import io.twinsite.storage.RecordScan;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.engine.DocumentBackend;
@@ -29,8 +30,12 @@ import io.twinsite.storage.segment.RecordLocator;
 import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentAppender;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one shard's document operations into record appends and index changes. */
@@ -71,6 +76,11 @@ final class SegmentBackend implements DocumentBackend {
     @Override
     public void tick() {
         updateQueue.applyQueuedEntries();
+    }
+
+    @Override
+    public Executor getScanExecutor() {
+        return shared.scanThreads();
     }
 
     @Override
@@ -324,8 +334,18 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         @Override
-        public DocumentSnapshot openSnapshot(KeyValueReader storeSnapshot) {
-            return new SegmentSnapshot(getIndex(), reader);
+        public RecordScan openRecordScan(Set<Key> excludedKeys) {
+            Set<Long> excludedLocations = excludedKeys.stream()
+                    .map(this::findEntry)
+                    .filter(Objects::nonNull)
+                    .map(IndexEntry::metadataLocation)
+                    .collect(Collectors.toSet());
+            return shared.scans().openScan(partition, getIndex(), excludedLocations);
+        }
+
+        @Override
+        public void reserveDocuments(long documentCount) {
+            getIndex().reserveEntries(documentCount);
         }
 
         @Override
@@ -380,33 +400,6 @@ final class SegmentBackend implements DocumentBackend {
 
         private PartitionIndex getIndex() {
             return updateQueue.getUpdatedIndex(partition);
-        }
-    }
-
-    private final class SegmentSnapshot implements DocumentSnapshot {
-        private final long epoch = shared.epochs().pinEpoch();
-        private final PartitionIndex.Snapshot indexSnapshot;
-        private final DocumentScanner scanner;
-
-        SegmentSnapshot(PartitionIndex index, DocumentReader reader) {
-            indexSnapshot = index.openSnapshot();
-            scanner = new DocumentScanner(indexSnapshot, reader, loader, shared.segments());
-        }
-
-        @Override
-        public DocumentPage scanDocuments(long position, int maxCount, int maxBytes) {
-            return scanner.scanPage(position, maxCount, maxBytes, true);
-        }
-
-        @Override
-        public void excludeDocument(long fingerprint) {
-            scanner.excludeDocument(fingerprint);
-        }
-
-        @Override
-        public void close() {
-            indexSnapshot.close();
-            shared.epochs().unpinEpoch(epoch);
         }
     }
 }

@@ -5,6 +5,7 @@ import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.segment.Prefetcher;
 import io.twinsite.storage.segment.SegmentTable;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * The thread-safe parts of the engine that all shards use.
@@ -17,5 +18,7 @@ record SharedComponents(
         Hasher64 fingerprintHasher,
         Prefetcher requestPrefetcher,
         Prefetcher scanPrefetcher,
+        Executor scanThreads,
+        FileOrderScans scans,
         ReclamationEpochs epochs,
         GarbageCollector garbageCollector) {}

@@ -53,6 +53,14 @@ record FileMapping(FileChannel channel, Arena arena, MemorySegment data, MemoryS
         return data.isLoaded();
     }
 
+    @Override
+    public void requestRange(long fromOffset, long toOffset) {
+        long startOffset = fromOffset - fromOffset % PageResidency.PAGE_BYTES;
+        if (startOffset < toOffset) {
+            NativeMemory.adviseReadahead(data.asSlice(startOffset, toOffset - startOffset));
+        }
+    }
+
     // Reads instead of touching the mapping: a thread that waits in a page fault would delay every JVM safepoint.
     @Override
     public void loadRange(long fromOffset, long toOffset, ByteBuffer scratch) throws IOException {

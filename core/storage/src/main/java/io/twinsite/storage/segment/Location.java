@@ -7,6 +7,7 @@ public final class Location {
 
     private static final int OFFSET_BITS = 25;
     private static final int SIZE_BITS = 21;
+    private static final int PAGE_BITS = 12;
     private static final int SIZE_UNIT_BYTES = 1 << (OFFSET_BITS - SIZE_BITS);
 
     /** Holds the head of a record, unless it has large attributes. */
@@ -55,6 +56,19 @@ public final class Location {
     public static long limitToHead(long location) {
         return encodeLocation(
                 getSegmentId(location), getOffset(location), Math.min(getRoundedBytes(location), HEAD_BYTES));
+    }
+
+    /** Returns a 31-bit number that orders 4 KiB pages by file and offset, from {@code firstSegmentId} on. */
+    public static long getPageRank(long location, int firstSegmentId) {
+        long segmentRank = ((long) getSegmentId(location) - firstSegmentId) & (MAX_SEGMENT_COUNT - 1);
+        return (segmentRank << OFFSET_BITS | getOffset(location)) >>> PAGE_BITS;
+    }
+
+    /** Returns the distance between the starts of two records, or {@link Long#MAX_VALUE} if their segments differ. */
+    public static long getDistanceBytes(long first, long second) {
+        return getSegmentId(first) == getSegmentId(second)
+                ? Math.abs((long) getOffset(second) - getOffset(first))
+                : Long.MAX_VALUE;
     }
 
     static int getEndOffset(long location) {

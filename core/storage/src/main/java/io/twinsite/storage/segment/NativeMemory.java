@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class NativeMemory {
     private static final int MADV_RANDOM = 1;
+    private static final int MADV_WILLNEED = 3;
     private static final NativeFunction CALLOC =
             new NativeFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
     private static final NativeFunction FREE = new NativeFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
@@ -48,6 +49,11 @@ public final class NativeMemory {
     /** Disables readahead for page faults in {@code mapping}. */
     static void adviseRandomAccess(MemorySegment mapping) {
         checkStatus("madvise", MADVISE.call(mapping, mapping.byteSize(), MADV_RANDOM));
+    }
+
+    /** Starts the reads of {@code pages}. The read that follows reports any failure. */
+    static void adviseReadahead(MemorySegment pages) {
+        var _ = MADVISE.call(pages, pages.byteSize(), MADV_WILLNEED);
     }
 
     private static void checkStatus(String functionName, Object status) {

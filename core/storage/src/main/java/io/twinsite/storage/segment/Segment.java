@@ -212,8 +212,11 @@ public sealed class Segment permits LogSegment {
     void mapFile() throws IOException {
         SegmentMapping newMapping = disk.mapFile(fileName);
         fileBytes = newMapping.getData().byteSize();
-        data = newMapping.getData();
-        mapping = newMapping;
+        // A RecordAssembler may be reading the buffer.
+        synchronized (this) {
+            data = newMapping.getData();
+            mapping = newMapping;
+        }
     }
 
     /** Counts a disk read from which a scan got few records. */
@@ -243,6 +246,14 @@ public sealed class Segment permits LogSegment {
         } catch (InternalError _) {
             // The read that follows reports the damage.
             hasReadFailed = true;
+        }
+    }
+
+    /** See {@link SegmentMapping#requestRange}. */
+    void requestRecords(int fromOffset, int toOffset) {
+        SegmentMapping current = mapping;
+        if (current != null) {
+            current.requestRange(getFileStart(fromOffset), getFileEnd(toOffset));
         }
     }
 

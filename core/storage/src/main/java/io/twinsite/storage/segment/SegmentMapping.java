@@ -21,6 +21,9 @@ public interface SegmentMapping extends Closeable {
     /** Asks the kernel whether every page is cached. */
     boolean isLoaded();
 
+    /** Starts to read the range into memory, and does not wait. */
+    default void requestRange(long fromOffset, long toOffset) {}
+
     /** Brings the range into memory, and waits for the disk. */
     void loadRange(long fromOffset, long toOffset, ByteBuffer scratch) throws IOException;
 }

@@ -11,12 +11,14 @@ import io.twinsite.storage.RangeRepair;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.StorageEngine;
 import io.twinsite.storage.keyvalue.RocksFiles;
+import io.twinsite.storage.memory.MemoryEngine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -75,11 +77,12 @@ class RocksDamageTest {
         restartEngine();
 
         var damagedPartitions = shard.getDamagedPartitions().keySet();
+        var importedModels = new TreeMap<Integer, PartitionModel>();
         assertThat(damagedPartitions).hasSizeBetween(1, 2);
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             if (damagedPartitions.contains(partition)) {
                 assertThat(shard.getPartition(partition).getAppliedIndex()).isZero();
-                copyPartition(shard.getPartition(0), shard.getPartition(partition));
+                importedModels.put(partition, importNewState(partition));
             } else {
                 models.get(partition).assertMatches(shard.getPartition(partition));
             }
@@ -88,7 +91,7 @@ class RocksDamageTest {
         tickUntil(() -> !Files.exists(directory.resolve("rocksdb.damaged")));
         restartEngine();
         assertThat(shard.getDamagedPartitions()).isEmpty();
-        damagedPartitions.forEach(partition -> models.getFirst().assertMatches(shard.getPartition(partition)));
+        importedModels.forEach((partition, model) -> model.assertMatches(shard.getPartition(partition)));
     }
 
     @Test
@@ -204,6 +207,15 @@ class RocksDamageTest {
             }
             flushShard();
         }
+    }
+
+    private PartitionModel importNewState(int partition) {
+        var model = new PartitionModel();
+        try (var source = new MemoryEngine(EngineOptions.createDefault(PARTITION_COUNT, 1))) {
+            model.applyEntries(source.getPartition(partition), new SplittableRandom(partition), 300);
+            copyPartition(source.getPartition(partition), shard.getPartition(partition));
+        }
+        return model;
     }
 
     private static void copyPartition(PartitionStorage source, PartitionStorage target) {

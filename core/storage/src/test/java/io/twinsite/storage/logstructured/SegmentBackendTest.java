@@ -102,7 +102,15 @@ class SegmentBackendTest {
                     SEGMENT_BYTES,
                     Duration.ZERO);
             var shared = new SharedComponents(
-                    segments, List.of(index), fingerprintHasher, prefetcher, prefetcher, epochs, collector);
+                    segments,
+                    List.of(index),
+                    fingerprintHasher,
+                    prefetcher,
+                    prefetcher,
+                    Runnable::run,
+                    new FileOrderScans(segments, epochs),
+                    epochs,
+                    collector);
             var backend = new SegmentBackend(0, shared, RecordLocator.NONE, appender, indexFlusher, new ReadScope());
             test.accept(backend, segments);
         }
