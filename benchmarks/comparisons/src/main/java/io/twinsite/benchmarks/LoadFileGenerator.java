@@ -15,13 +15,14 @@ import java.util.SplittableRandom;
 public final class LoadFileGenerator {
     private LoadFileGenerator() {}
 
-    /** Arguments: the output file, the document count and the body size in bytes. */
+    /** Arguments: the output file, the document count, the body size in bytes, and optionally the keys' prefix. */
     public static void main(String[] arguments) throws IOException {
         var documents =
                 new DocumentGenerator(new BodySize(Integer.parseInt(arguments[2]), false), new SplittableRandom());
+        String keyPrefix = arguments.length > 3 ? arguments[3] : "shipment:";
         try (var output = new BufferedOutputStream(Files.newOutputStream(Path.of(arguments[0])))) {
             for (int number = Integer.parseInt(arguments[1]); number > 0; number--) {
-                String key = "shipment:" + number;
+                String key = keyPrefix + number;
                 output.write(("{\"key\":\"" + key + "\",\"body\":").getBytes(UTF_8));
                 output.write(documents.generateBody(Key.of(key), number));
                 output.write("}\n".getBytes(UTF_8));
