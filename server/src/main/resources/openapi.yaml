@@ -268,6 +268,25 @@ paths:
         - { name: limit, in: query, description: About how many documents to scan., schema: { type: integer, maximum: 100000 } }
       responses:
         "200":
+          description: The versioned binary format that the command line of release 0.3.0 reads.
+          content: { application/octet-stream: {} }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/partitions/{partition}/records:
+    post:
+      operationId: scanRecords
+      summary: Read one page of a partition's stored records, except those that the client has
+      x-permission: read
+      parameters:
+        - { name: partition, in: path, required: true, schema: { type: integer } }
+        - { name: cursor, in: query, description: The previous page's cursor., schema: { type: string } }
+        - $ref: "#/components/parameters/Collection"
+        - { name: key_prefix, in: query, schema: { type: string } }
+      requestBody:
+        required: true
+        content: { application/octet-stream: {} }
+      responses:
+        "200":
           description: The versioned binary format that `twinsite backup` and `twinsite export` read.
           content: { application/octet-stream: {} }
         default: { $ref: "#/components/responses/Problem" }

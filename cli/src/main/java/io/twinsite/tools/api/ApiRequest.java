@@ -24,6 +24,7 @@ public final class ApiRequest {
     private final String path;
     private final Map<String, String> parameters = new LinkedHashMap<>();
     private final HttpRequest.Builder builder;
+    private boolean isMarkedReadOnly;
 
     private ApiRequest(String method, String path) {
         this.method = method;
@@ -93,6 +94,12 @@ public final class ApiRequest {
         return setHeader("Content-Type", ApiHeaders.JSON_TYPE).setBody(ApiJson.toBytes(value));
     }
 
+    /** Declares that the request changes nothing, whatever its method, so that it may be sent again. */
+    public ApiRequest markReadOnly() {
+        isMarkedReadOnly = true;
+        return this;
+    }
+
     /** Sets the time limit for the response's headers, and for each read of its body. */
     public ApiRequest setTimeout(Duration timeout) {
         builder.timeout(timeout);
@@ -107,7 +114,7 @@ public final class ApiRequest {
     }
 
     boolean isReadOnly() {
-        return method.equals("GET");
+        return isMarkedReadOnly || method.equals("GET");
     }
 
     @Override

@@ -2,10 +2,9 @@ package io.twinsite.tools.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twinsite.files.ChecksummedFiles;
 import io.twinsite.files.Directories;
-import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ConflictExportLine;
+import io.twinsite.tools.backup.RestoreReport.KeySample;
 import io.twinsite.tools.scan.SiteScanner;
 import io.twinsite.tools.terminal.Terminal;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,45 +33,70 @@ public record BackupCreator(
     private static final String CONFLICT_FILE_NAME = "conflicts.jsonl.zst";
     private static final String CHECKPOINT_DIRECTORY_NAME = "checkpoints";
 
-    /** Returns the ID of the finished backup. */
+    /** Returns the backup's ID. It is finished unless the scanner has a share, and another share has not ended. */
     public int createBackup(boolean isFull) throws IOException {
-        try (var _ = directory.lockForWriting()) {
-            Manifest manifest = selectManifest(isFull);
-            directory.writeManifest(manifest);
-            int id = manifest.id();
+        try (var lock = new WriterLock(directory.root(), scanner.listPartitions())) {
+            Manifest manifest;
+            ShareResults shares;
+            try (var _ = lock.lockManifests()) {
+                manifest = selectManifest(isFull);
+                directory.writeManifest(manifest);
+                shares = new ShareResults(
+                        directory.getPath(manifest.id(), CHECKPOINT_DIRECTORY_NAME),
+                        scanner.getShare(),
+                        scanner.getSource().getPartitionCount());
+                shares.startShare();
+            }
             // The comparison precedes the copy, so that a restore that ends between them cannot hide what the copy
             // lacks.
-            MissingDocuments missingDocuments =
-                    new MissingDocumentFinder(directory, scanner, site).findMissingDocuments();
+            var finder = new MissingDocumentFinder(directory, scanner, site);
+            KeySample missingKeys = finder.findMissingKeys();
             List<PartitionBackup> bases = Optional.ofNullable(manifest.baseId())
                     .flatMap(this::findPartitions)
                     .orElse(List.of());
-            List<PartitionBackup> partitions = scanner.processPartitions(
+            scanner.processPartitions(
                     "copying",
-                    partition -> backUpPartition(id, partition, bases.isEmpty() ? null : bases.get(partition)));
-
-            // The log is read last, so that it holds the losers to the copied versions.
-            ConflictExportLine.Summary conflicts;
-            try (var writer = new OutputStreamWriter(
-                    DocumentFileWriter.openCompressedFile(directory.getPath(id, CONFLICT_FILE_NAME)), UTF_8)) {
-                conflicts = conflictExporter.apply(writer);
+                    partition ->
+                            backUpPartition(manifest.id(), partition, bases.isEmpty() ? null : bases.get(partition)));
+            try (var _ = lock.lockManifests()) {
+                KeySample allMissingKeys = shares.finishShare(missingKeys);
+                if (allMissingKeys != null) {
+                    finishBackup(manifest, finder.evaluateKeys(allMissingKeys));
+                }
             }
-            BackupFile conflictFile = directory.syncFile(id, CONFLICT_FILE_NAME);
-            Directories.syncDirectory(directory.getPath(id, ""));
-            List<Integer> conflictSourceIds = conflicts.complete() && continuesLastConflictLog()
-                    ? List.of()
-                    : new ConflictSourceFinder(directory).findSourceIds(conflictFile, conflicts);
-            directory.writeManifest(manifest.withContents(new Manifest.Contents(
-                    formatCurrentTime(),
-                    partitions,
-                    conflictFile,
-                    conflicts,
-                    missingDocuments,
-                    conflictSourceIds,
-                    scanner.getSource().fetchCollections())));
-            Directories.deleteRecursively(directory.getPath(id, CHECKPOINT_DIRECTORY_NAME));
-            return id;
+            return manifest.id();
         }
+    }
+
+    private void finishBackup(Manifest manifest, @Nullable MissingDocuments missingDocuments) throws IOException {
+        int id = manifest.id();
+        List<PartitionBackup> partitions = IntStream.range(
+                        0, scanner.getSource().getPartitionCount())
+                .mapToObj(partition -> getCheckpointFile(id, partition))
+                .map(file -> BackupDirectory.readJson(file, PartitionBackup.class)
+                        .orElseThrow(() -> new DamagedBackupException(file)))
+                .toList();
+        // The log is read last, so that it holds the losers to the copied versions.
+        ConflictExportLine.Summary conflicts;
+        try (var writer = new OutputStreamWriter(
+                DocumentFileWriter.compressStream(Files.newOutputStream(directory.getPath(id, CONFLICT_FILE_NAME))),
+                UTF_8)) {
+            conflicts = conflictExporter.apply(writer);
+        }
+        BackupFile conflictFile = directory.syncFile(id, CONFLICT_FILE_NAME);
+        Directories.syncDirectory(directory.getPath(id, ""));
+        List<Integer> conflictSourceIds = conflicts.complete() && continuesLastConflictLog()
+                ? List.of()
+                : new ConflictSourceFinder(directory).findSourceIds(conflictFile, conflicts);
+        directory.writeManifest(manifest.withContents(new Manifest.Contents(
+                formatCurrentTime(),
+                partitions,
+                conflictFile,
+                conflicts,
+                missingDocuments,
+                conflictSourceIds,
+                scanner.getSource().fetchCollections())));
+        Directories.deleteRecursively(directory.getPath(id, CHECKPOINT_DIRECTORY_NAME));
     }
 
     /**
@@ -95,8 +120,8 @@ public record BackupCreator(
     }
 
     private boolean hasSameHistory(Manifest.Contents contents) {
-        return !scanner.processPartitions(
-                        "checking", partition -> contents.hasSameHistory(scanner.getSource(), partition))
+        return !scanner.withoutShare()
+                .processPartitions("checking", partition -> contents.hasSameHistory(scanner.getSource(), partition))
                 .contains(false);
     }
 
@@ -106,7 +131,7 @@ public record BackupCreator(
         Manifest last = directory.findManifest(lastId).orElse(null);
         if (last != null && last.contents() == null && last.site().equals(site) && (!isFull || last.baseId() == null)) {
             Terminal.printDiagnostic("Resuming backup %d, which started at %s.".formatted(lastId, last.startedAt()));
-            return last;
+            return last.withContents(null);
         }
         Integer baseId = isFull
                 ? null
@@ -129,11 +154,10 @@ public record BackupCreator(
 
     private PartitionBackup backUpPartition(int id, int partition, @Nullable PartitionBackup base) throws IOException {
         var copier = new PartitionCopier(directory, scanner, id, partition);
-        Path checkpointFile = directory.getPath(id, CHECKPOINT_DIRECTORY_NAME).resolve(Integer.toString(partition));
+        Path checkpointFile = getCheckpointFile(id, partition);
         // A checkpoint is extended, so that a resumed backup holds every write that preceded this command.
-        PartitionBackup checkpoint = ChecksummedFiles.readText(checkpointFile)
-                .map(json -> ApiJson.fromString(json, PartitionBackup.class))
-                .orElse(null);
+        PartitionBackup checkpoint =
+                BackupDirectory.readJson(checkpointFile, PartitionBackup.class).orElse(null);
         PartitionBackup backup = copier.copyPartition(checkpoint == null ? base : checkpoint);
         BackupDirectory.writeJson(checkpointFile, backup);
         if (checkpoint != null) {
@@ -144,6 +168,10 @@ public record BackupCreator(
             }
         }
         return backup;
+    }
+
+    private Path getCheckpointFile(int id, int partition) {
+        return directory.getPath(id, CHECKPOINT_DIRECTORY_NAME).resolve(Integer.toString(partition));
     }
 
     private static String formatCurrentTime() {

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.twinsite.files.AtomicFiles;
 import io.twinsite.files.ChecksummedFiles;
-import io.twinsite.files.Directories;
+import io.twinsite.model.Checksums;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ConflictExportLine;
 import io.twinsite.protocol.http.ConflictJson;
 import io.twinsite.tools.ToolException;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
@@ -19,8 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -62,17 +60,6 @@ public record BackupDirectory(Path root) {
         }
     }
 
-    /** Creates the directory, and excludes other writers until the result is closed. */
-    Closeable lockForWriting() throws IOException {
-        Directories.createDirectories(root.toAbsolutePath());
-        var channel = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (channel.tryLock() == null) {
-            channel.close();
-            throw new ToolException("another `backup create` is running: directory=" + root);
-        }
-        return channel;
-    }
-
     Path getPath(int backupId, String name) {
         return root.resolve(SUBDIRECTORY_PREFIX + String.format(Locale.ROOT, "%06d", backupId))
                 .resolve(name);
@@ -86,7 +73,7 @@ public record BackupDirectory(Path root) {
         Path path = getPath(backupId, MANIFEST_NAME);
         String json = ChecksummedFiles.readText(path).orElseThrow(() -> new DamagedBackupException(path));
         int formatVersion = ApiJson.fromString(json, FormatHeader.class).formatVersion();
-        if (formatVersion != Manifest.FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > Manifest.FORMAT_VERSION) {
             throw new ToolException("the backup needs a newer release: file=%s, format_version=%d, supported=%d"
                     .formatted(path, formatVersion, Manifest.FORMAT_VERSION));
         }
@@ -134,11 +121,33 @@ public record BackupDirectory(Path root) {
 
     /** Makes the content of a written file durable, and returns its size and checksum. */
     BackupFile syncFile(int backupId, String name) throws IOException {
+        return syncFile(backupId, name, computeSha256(getPath(backupId, name)));
+    }
+
+    BackupFile syncFile(int backupId, String name, String sha256) throws IOException {
         Path path = getPath(backupId, name);
         try (var channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
             channel.force(true);
         }
-        return new BackupFile(backupId, name, Files.size(path), computeSha256(path));
+        return new BackupFile(backupId, name, Files.size(path), sha256);
+    }
+
+    /** Writes a file that other partitions or machines may write too, with the same content. */
+    BackupFile writeSharedFile(int backupId, String name, byte[] bytes) throws IOException {
+        var file = new BackupFile(
+                backupId,
+                name,
+                bytes.length,
+                HexFormat.of().formatHex(Checksums.createSha256().digest(bytes)));
+        if (!isIntact(file, /* readsContent= */ true)) {
+            AtomicFiles.writeBytes(getPath(file), bytes);
+        }
+        return file;
+    }
+
+    /** Returns nothing if the file of {@link #writeJson} is missing or damaged. */
+    static <T> Optional<T> readJson(Path path, Class<T> type) {
+        return ChecksummedFiles.readText(path).map(json -> ApiJson.fromString(json, type));
     }
 
     /** Throws {@link DamagedBackupException} unless {@code file} has its size and, if {@code readsContent}, its checksum. */
@@ -159,11 +168,9 @@ public record BackupDirectory(Path root) {
     }
 
     private static String computeSha256(Path path) throws IOException {
-        try (var input = new DigestInputStream(Files.newInputStream(path), MessageDigest.getInstance("SHA-256"))) {
+        try (var input = new DigestInputStream(Files.newInputStream(path), Checksums.createSha256())) {
             input.transferTo(OutputStream.nullOutputStream());
             return HexFormat.of().formatHex(input.getMessageDigest().digest());
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
         }
     }
 }

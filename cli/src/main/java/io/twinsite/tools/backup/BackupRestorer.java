@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.twinsite.model.KeyPrefix;
 import io.twinsite.protocol.http.CollectionList;
-import io.twinsite.protocol.scan.ScanKey;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.CollectionClient;
@@ -99,40 +98,44 @@ public final class BackupRestorer {
                 directory.checkFile(file, !verifiedFiles.contains(file));
                 verifiedFiles.add(file);
             }
-            PartitionScan scan = scanner.startScan(partition, null, keyPrefix);
-            planSequences.put(partition, scan.getStartSequence());
-            var restore =
-                    new PartitionRestore(scan, Long.MAX_VALUE, (_, listener) -> listener.accept(WriteOutcome.WRITTEN));
-            joinDocuments(partition, restore);
-            return restore.getReport();
+            return restorePartition(partition, null);
         }));
     }
 
     /** Writes the documents that differ. Call {@link #planRestore} first. */
     public RestoreReport restoreDocuments(Function<ContentWrite, CompletableFuture<WriteOutcome>> sender) {
-        return sumReports(scanner.processPartitions("restoring", partition -> {
-            var window = new WriteWindow(sender, MAX_PENDING_COUNT_PER_PARTITION, MAX_PENDING_BYTES_PER_PARTITION);
-            var restore = new PartitionRestore(
-                    scanner.startScan(partition, null, keyPrefix),
-                    requireNonNull(planSequences.get(partition)),
-                    window::submitWrite);
-            joinDocuments(partition, restore);
-            window.completeWrites();
-            return restore.getReport();
-        }));
+        return sumReports(scanner.processPartitions(
+                "restoring",
+                partition -> restorePartition(
+                        partition,
+                        new WriteWindow(sender, MAX_PENDING_COUNT_PER_PARTITION, MAX_PENDING_BYTES_PER_PARTITION))));
     }
 
-    private void joinDocuments(int partition, PartitionRestore restore) throws IOException {
-        reader.readDocuments(partition, document -> {
-            if (ScanKey.hasPrefix(document.getKey(), keyPrefix)) {
-                restore.restoreDocument(document.scanKey(), requireNonNull(document.content()));
-                scanner.countDocument();
+    /** Without a {@code window}, only plans. */
+    private RestoreReport restorePartition(int partition, @Nullable WriteWindow window) throws IOException {
+        PartitionScan scan = scanner.startScan(partition, keyPrefix);
+        try (var backupDecoder = reader.getDictionaries().createDecoder();
+                var siteDecoder = scanner.getDictionaries().createDecoder()) {
+            long planSequence = window == null ? Long.MAX_VALUE : requireNonNull(planSequences.get(partition));
+            var restore = new PartitionRestore(
+                    scan, planSequence, backupDecoder, siteDecoder, window == null ? null : window::submitWrite);
+            reader.readDocuments(partition, entry -> {
+                if (keyPrefix == null || keyPrefix.matchesRecord(entry.getRecord())) {
+                    restore.restoreDocument(entry);
+                    scanner.countDocuments(1);
+                }
+            });
+            restore.finishScan();
+            if (window == null) {
+                planSequences.put(partition, scan.getStartSequence());
+            } else {
+                window.completeWrites();
             }
-        });
-        restore.finishScan();
+            return restore.getReport();
+        }
     }
 
     private static RestoreReport sumReports(List<RestoreReport> reports) {
-        return reports.stream().reduce(RestoreReport::withReport).orElseThrow();
+        return reports.stream().reduce(RestoreReport.EMPTY, RestoreReport::withReport);
     }
 }

@@ -1,9 +1,10 @@
 package io.twinsite.tools.backup;
 
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
-import io.twinsite.model.ByteWriter;
-import io.twinsite.protocol.scan.ScanKey;
-import io.twinsite.protocol.scan.ScannedDocument;
+import io.twinsite.model.BodyDecompressor;
+import io.twinsite.model.Checksums;
+import io.twinsite.model.ContentView;
+import io.twinsite.protocol.scan.ScanEntry;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataOutputStream;
@@ -11,40 +12,72 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a document file: one Zstandard frame of records in scan order, followed by a zero length. A record is a
- * {@link ScanKey} and the document's state, each after its 32-bit length.
+ * Writes a document file: one Zstandard frame that holds {@link #FORMAT_MARKER}, then each {@link ScanEntry} in scan order
+ * after its 32-bit length without the body, and then a zero length.
  */
 final class DocumentFileWriter implements Closeable {
-    private static final int COMPRESSION_LEVEL = 1;
-    private static final int BUFFER_BYTES = 64 << 10;
+    /** A file of release 0.3.0 starts with a length instead. */
+    static final int FORMAT_MARKER = -2;
 
+    private static final int COMPRESSION_LEVEL = 1;
+    private static final int BUFFER_BYTES = 128 << 10;
+
+    private final MessageDigest digest = Checksums.createSha256();
     private final DataOutputStream output;
-    private final ByteWriter field = new ByteWriter();
-    private @Nullable ScanKey lastKey;
+    private final Set<Long> dictionaryIds = new TreeSet<>();
+    private @Nullable Long lastDictionaryId;
+    private long lastPosition;
+    private long entryCount;
 
     DocumentFileWriter(Path path) throws IOException {
-        this.output = new DataOutputStream(openCompressedFile(path));
+        this.output = new DataOutputStream(compressStream(new DigestOutputStream(Files.newOutputStream(path), digest)));
+        output.writeInt(FORMAT_MARKER);
     }
 
-    static OutputStream openCompressedFile(Path path) throws IOException {
+    static OutputStream compressStream(OutputStream target) throws IOException {
         return new BufferedOutputStream(
-                new ZstdOutputStreamNoFinalizer(Files.newOutputStream(path), COMPRESSION_LEVEL).setChecksum(true),
-                BUFFER_BYTES);
+                new ZstdOutputStreamNoFinalizer(target, COMPRESSION_LEVEL).setChecksum(true), BUFFER_BYTES);
     }
 
-    void writeDocument(ScannedDocument document) throws IOException {
-        if (lastKey != null && lastKey.compareTo(document.scanKey()) >= 0) {
-            throw new IllegalStateException(
-                    "documents must be in scan order: key=%s, lastKey=%s".formatted(document.scanKey(), lastKey));
+    void writeEntry(ScanEntry entry) throws IOException {
+        if (entry.getPosition() < lastPosition) {
+            throw new IllegalStateException("documents must be in scan order: position=%d, lastPosition=%d"
+                    .formatted(entry.getPosition(), lastPosition));
         }
-        lastKey = document.scanKey();
-        document.scanKey().writeTo(field);
-        flushField();
-        document.writeState(field);
-        flushField();
+        lastPosition = entry.getPosition();
+        ContentView content = entry.getRecord().getContent();
+        if (BodyDecompressor.isCompressed(content.getEncoding())) {
+            long id = BodyDecompressor.readDictionaryId(content);
+            if (lastDictionaryId == null || id != lastDictionaryId) {
+                lastDictionaryId = id;
+                dictionaryIds.add(id);
+            }
+        }
+        output.writeInt(ScanEntry.POSITION_BYTES + entry.getRecord().getHeadBytes());
+        entry.writeTo(output);
+        entryCount++;
+    }
+
+    long getEntryCount() {
+        return entryCount;
+    }
+
+    /** Returns the dictionaries that the written bodies need. */
+    Set<Long> getDictionaryIds() {
+        return dictionaryIds;
+    }
+
+    /** Call it once, after {@link #close}. */
+    String computeSha256() {
+        return HexFormat.of().formatHex(digest.digest());
     }
 
     @Override
@@ -52,11 +85,5 @@ final class DocumentFileWriter implements Closeable {
         try (output) {
             output.writeInt(0);
         }
-    }
-
-    private void flushField() throws IOException {
-        output.writeInt(field.getSize());
-        output.write(field.getBuffer(), 0, field.getSize());
-        field.clear();
     }
 }

@@ -21,8 +21,8 @@ record Manifest(
         String startedAt,
         @Nullable Integer baseId,
         @Nullable Contents contents) {
-    /** Covers the manifest, the partitions' checkpoints and the document files. */
-    static final int FORMAT_VERSION = 1;
+    /** Covers the manifest, the partitions' checkpoints and the document files. Releases up to 0.3.0 wrote 1. */
+    static final int FORMAT_VERSION = 2;
 
     Manifest {
         // Release 0.2.0 could finish a backup without having read any partition.
@@ -43,7 +43,8 @@ record Manifest(
             @Nullable CollectionList collections) {
         List<BackupFile> listDocumentFiles() {
             return partitions.stream()
-                    .flatMap(partition -> partition.files().stream())
+                    .flatMap(partition -> partition.listRequiredFiles().stream())
+                    .distinct()
                     .toList();
         }
 
@@ -76,7 +77,8 @@ record Manifest(
         }
     }
 
-    Manifest withContents(Contents newContents) {
-        return new Manifest(formatVersion, id, site, startedAt, baseId, newContents);
+    /** The result has the current format, because this release resumes the backups of earlier ones. */
+    Manifest withContents(@Nullable Contents newContents) {
+        return new Manifest(FORMAT_VERSION, id, site, startedAt, baseId, newContents);
     }
 }

@@ -1,34 +1,37 @@
 package io.twinsite.tools.backup;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.twinsite.model.ByteReader;
-import io.twinsite.protocol.scan.ScanKey;
-import io.twinsite.protocol.scan.ScannedDocument;
-import java.io.BufferedInputStream;
+import io.twinsite.model.ByteWriter;
+import io.twinsite.protocol.scan.ScanEntry;
 import java.io.Closeable;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Merges document files into their live documents in scan order. Holds one key per file, and one body. */
+/** Merges document files into their live documents in scan order. Holds one head per file, and one body. */
 final class MergingReader implements Closeable {
-    private final List<DataInputStream> inputs = new ArrayList<>();
-    private final PriorityQueue<NextRecord> nextRecords = new PriorityQueue<>(
-            Comparator.comparing(NextRecord::scanKey).thenComparingInt(record -> -record.fileIndex()));
+    private final List<DocumentFileReader> readers = new ArrayList<>();
+    private final PriorityQueue<Input> inputs = new PriorityQueue<>();
+    private final ByteWriter entryBytes = new ByteWriter();
+    private final ByteReader entryReader = new ByteReader(new byte[0]);
+    private final ScanEntry entry = new ScanEntry();
 
-    private record NextRecord(ScanKey scanKey, int fileIndex) {}
+    private record Input(DocumentFileReader reader, int fileIndex) implements Comparable<Input> {
+        @Override
+        public int compareTo(Input other) {
+            int order = reader.getHead().compareTo(other.reader.getHead());
+            return order != 0 ? order : Integer.compare(other.fileIndex, fileIndex);
+        }
+    }
 
     /** A later one of {@code files} overrides an earlier one. The caller has verified their checksums. */
     MergingReader(BackupDirectory directory, List<BackupFile> files) throws IOException {
         try {
             for (BackupFile file : files) {
-                inputs.add(new DataInputStream(new BufferedInputStream(
-                        new ZstdInputStreamNoFinalizer(new ReopeningInputStream(directory.getPath(file))))));
-                readNextKey(inputs.size() - 1);
+                readers.add(new DocumentFileReader(directory.getPath(file)));
+                advanceInput(new Input(readers.getLast(), readers.size()));
             }
         } catch (IOException e) {
             close();
@@ -36,16 +39,23 @@ final class MergingReader implements Closeable {
         }
     }
 
-    /** Returns null after the last document. */
+    /** Returns null after the last document. The result is valid until the next call. */
     @Nullable
-    ScannedDocument readDocument() throws IOException {
-        while (!nextRecords.isEmpty()) {
-            ScannedDocument newest = readRecord();
-            while (!nextRecords.isEmpty() && nextRecords.element().scanKey().equals(newest.scanKey())) {
-                var _ = readRecord();
+    ScanEntry readEntry() throws IOException {
+        while (!inputs.isEmpty()) {
+            Input newest = inputs.remove();
+            entryBytes.clear();
+            newest.reader().readEntry(entryBytes);
+            entryReader.wrap(entryBytes.getBuffer(), 0, entryBytes.getSize());
+            entry.wrap(entryReader);
+            advanceInput(newest);
+            while (!inputs.isEmpty() && inputs.element().reader().getHead().compareTo(entry) == 0) {
+                Input older = inputs.remove();
+                older.reader().skipEntry();
+                advanceInput(older);
             }
-            if (newest.content() != null) {
-                return newest;
+            if (!entry.getRecord().isDeleted()) {
+                return entry;
             }
         }
         return null;
@@ -53,29 +63,14 @@ final class MergingReader implements Closeable {
 
     @Override
     public void close() throws IOException {
-        for (DataInputStream input : inputs) {
-            input.close();
+        for (DocumentFileReader reader : readers) {
+            reader.close();
         }
     }
 
-    private ScannedDocument readRecord() throws IOException {
-        NextRecord record = nextRecords.remove();
-        var document = ScannedDocument.readState(record.scanKey(), readField(record.fileIndex()));
-        readNextKey(record.fileIndex());
-        return document;
-    }
-
-    private void readNextKey(int fileIndex) throws IOException {
-        ByteReader field = readField(fileIndex);
-        if (field.hasRemaining()) {
-            nextRecords.add(new NextRecord(ScanKey.readFrom(field), fileIndex));
+    private void advanceInput(Input input) throws IOException {
+        if (input.reader().readHead()) {
+            inputs.add(input);
         }
-    }
-
-    private ByteReader readField(int fileIndex) throws IOException {
-        DataInputStream input = inputs.get(fileIndex);
-        byte[] bytes = new byte[input.readInt()];
-        input.readFully(bytes);
-        return new ByteReader(bytes);
     }
 }

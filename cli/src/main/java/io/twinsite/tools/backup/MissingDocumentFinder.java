@@ -2,6 +2,7 @@ package io.twinsite.tools.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twinsite.model.RecordView;
 import io.twinsite.tools.backup.RestoreReport.KeySample;
 import io.twinsite.tools.scan.PartitionScan;
 import io.twinsite.tools.scan.SiteScanner;
@@ -17,19 +18,15 @@ import org.jspecify.annotations.Nullable;
  * a document disappears only through a delete or its expiry, so only the partitions whose history has changed are compared.
  */
 record MissingDocumentFinder(BackupDirectory directory, SiteScanner scanner, String site) {
-    /** Returns null if no document is missing. */
-    @Nullable
-    MissingDocuments findMissingDocuments() throws IOException {
-        List<Integer> ids = directory.listIds();
-        Manifest reference = findReference(ids, manifest -> manifest.site().equals(site))
-                .or(() -> findReference(ids, _ -> true))
-                .orElse(null);
+    /** Returns a sample of the reference backup's keys that the scanner's partitions lack. */
+    KeySample findMissingKeys() throws IOException {
+        Manifest reference = findReference();
         if (reference == null) {
-            return null;
+            return KeySample.EMPTY;
         }
         Manifest.Contents contents = requireNonNull(reference.contents());
         var reader = new BackupReader(directory, contents, scanner.getSource().getPartitionCount());
-        KeySample keys = scanner
+        return scanner
                 .processPartitions(
                         "comparing",
                         partition ->
@@ -38,14 +35,30 @@ record MissingDocumentFinder(BackupDirectory directory, SiteScanner scanner, Str
                                         : findMissingKeys(reader, partition))
                 .stream()
                 .reduce(KeySample.EMPTY, KeySample::withSample);
+    }
+
+    /** Returns null if {@code keys}, the results of {@link #findMissingKeys()} for all partitions, are no loss. */
+    @Nullable
+    MissingDocuments evaluateKeys(KeySample keys) throws IOException {
+        Manifest reference = keys.count() == 0 ? null : findReference();
+        if (reference == null) {
+            return null;
+        }
         // The other site's cursors say nothing about this site's history, and lag and purged deletes are normal.
         long toleratedCount = reference.site().equals(site)
                 ? 0
-                : contents.partitions().stream()
+                : requireNonNull(reference.contents()).partitions().stream()
                                 .mapToLong(PartitionBackup::documentCount)
                                 .sum()
                         / 2;
         return keys.count() <= toleratedCount ? null : new MissingDocuments(reference.id(), keys);
+    }
+
+    private @Nullable Manifest findReference() throws IOException {
+        List<Integer> ids = directory.listIds();
+        return findReference(ids, manifest -> manifest.site().equals(site))
+                .or(() -> findReference(ids, _ -> true))
+                .orElse(null);
     }
 
     private Optional<Manifest> findReference(List<Integer> ids, Predicate<Manifest> filter) {
@@ -62,15 +75,15 @@ record MissingDocumentFinder(BackupDirectory directory, SiteScanner scanner, Str
                 .allMatch(file -> directory.isIntact(file, /* readsContent= */ true))) {
             return KeySample.EMPTY;
         }
-        PartitionScan scan = scanner.startScan(partition, null, null);
+        PartitionScan scan = scanner.startScan(partition, null);
         var join = new ScanJoin(scan);
         var keys = new AtomicReference<>(KeySample.EMPTY);
-        reader.readDocuments(partition, document -> {
-            boolean isExpired = requireNonNull(document.content()).expiresBy(System.currentTimeMillis());
-            if (join.advanceScan(document.scanKey()) == null && !isExpired && !scan.isLost(document.getKey())) {
-                keys.updateAndGet(sample -> sample.withKey(document.getKey()));
+        reader.readDocuments(partition, entry -> {
+            RecordView record = entry.getRecord();
+            if (join.advanceScan(entry) == null && !PartitionRestore.hasExpired(record) && !scan.isLost(record)) {
+                keys.updateAndGet(sample -> sample.withKey(record.getKey()));
             }
-            scanner.countDocument();
+            scanner.countDocuments(1);
         });
         return requireNonNull(keys.get());
     }

@@ -1,70 +1,29 @@
 package io.twinsite.tools.backup;
 
-import io.twinsite.tools.scan.ExpiredCursorException;
 import io.twinsite.tools.scan.PartitionScan;
 import io.twinsite.tools.scan.SiteScanner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one partition's file of a backup: an increment if that provably completes its base, or else a full copy. */
+/** Writes one partition's file of a backup: an increment if its base is intact and of the same history, or else a full copy. */
 record PartitionCopier(BackupDirectory directory, SiteScanner scanner, int backupId, int partition) {
     /** Bounds the open files and the memory of a restore. */
     static final int MAX_CHAIN_LENGTH = 32;
 
-    private record ScanResult(PartitionScan scan, BackupFile file, long liveCount, long deletedCount) {}
-
     PartitionBackup copyPartition(@Nullable PartitionBackup base) throws IOException {
-        PartitionBackup incremental = base != null && base.files().size() < MAX_CHAIN_LENGTH && hasIntactFiles(base)
-                ? copyChanges(base)
-                : null;
-        if (incremental != null) {
-            return incremental;
-        }
-        ScanResult result = writeFile(selectFileName(base), null);
-        return new PartitionBackup(
-                List.of(result.file()),
-                result.scan().getNextCursor(),
-                result.liveCount(),
-                0,
-                result.scan().listLostKeys());
+        return writeFile(selectFileName(base), base != null && canExtend(base) ? base : null);
     }
 
-    private boolean hasIntactFiles(PartitionBackup backup) {
-        return backup.files().stream().allMatch(file -> directory.isIntact(file, /* readsContent= */ true));
-    }
-
-    // A valid cursor does not prove that the increment is complete: a tombstone may be purged, and a cluster that lost
-    // both sites issues its sequences again. So the merged files must have the digest of the scanned partition.
-    private @Nullable PartitionBackup copyChanges(PartitionBackup base) throws IOException {
-        ScanResult result;
-        try {
-            result = writeFile(selectFileName(base), base.cursor());
-        } catch (ExpiredCursorException _) {
-            return null;
-        }
-        var files = new ArrayList<>(base.files());
-        if (result.liveCount() + result.deletedCount() > 0) {
-            files.add(result.file());
-        } else {
-            Files.delete(directory.getPath(result.file()));
-        }
-        long digest = 0;
-        long documentCount = 0;
-        try (var reader = new MergingReader(directory, files)) {
-            for (var document = reader.readDocument(); document != null; document = reader.readDocument()) {
-                digest += document.computeDigest();
-                documentCount++;
-            }
-        }
-        PartitionScan scan = result.scan();
-        long deletedCount =
-                result.deletedCount() + (base.files().getLast().backupId() == backupId ? base.deletedCount() : 0);
-        return digest == scan.getDigest()
-                ? new PartitionBackup(files, scan.getNextCursor(), documentCount, deletedCount, scan.listLostKeys())
-                : null;
+    private boolean canExtend(PartitionBackup base) {
+        return base.files().size() < MAX_CHAIN_LENGTH
+                && scanner.getSource().isCursorValid(partition, base.cursor())
+                && base.listRequiredFiles().stream()
+                        .allMatch(file -> directory.isIntact(file, /* readsContent= */ true));
     }
 
     /** Returns a name that {@code base}, which may be this backup's own checkpoint, does not use. */
@@ -82,22 +41,41 @@ record PartitionCopier(BackupDirectory directory, SiteScanner scanner, int backu
         return name;
     }
 
-    private ScanResult writeFile(String name, @Nullable String cursor) throws IOException {
-        PartitionScan scan = scanner.startScan(partition, cursor, null);
-        long liveCount = 0;
-        long deletedCount = 0;
-        try (var writer = new DocumentFileWriter(directory.getPath(backupId, name))) {
-            for (var document = scan.readDocument(); document != null; document = scan.readDocument()) {
-                if (document.content() != null) {
-                    writer.writeDocument(document);
-                    scanner.countDocument();
-                    liveCount++;
-                } else if (cursor != null) {
-                    writer.writeDocument(document);
-                    deletedCount++;
-                }
+    private PartitionBackup writeFile(String name, @Nullable PartitionBackup base) throws IOException {
+        var files = new ArrayList<>(base == null ? List.of() : base.files());
+        PartitionScan scan = scanner.startScan(partition, null);
+        var writer = new DocumentFileWriter(directory.getPath(backupId, name));
+        IncrementWriter increment;
+        try (writer;
+                var reader = new MergingReader(directory, files)) {
+            increment = new IncrementWriter(reader, writer);
+            increment.writeChanges(scan, scanner::countDocuments);
+        }
+        long deletedCount = increment.getDeletedCount()
+                + (base != null && files.getLast().backupId() == backupId ? base.deletedCount() : 0);
+        if (base == null || writer.getEntryCount() > 0) {
+            files.add(directory.syncFile(backupId, name, writer.computeSha256()));
+        } else {
+            Files.delete(directory.getPath(backupId, name));
+        }
+        return new PartitionBackup(
+                files,
+                addDictionaries(base == null ? List.of() : base.listDictionaries(), writer.getDictionaryIds()),
+                scan.getNextCursor(),
+                increment.getDocumentCount(),
+                deletedCount,
+                scan.listLostKeys());
+    }
+
+    private List<BackupFile> addDictionaries(List<BackupFile> baseFiles, Set<Long> ids) throws IOException {
+        var files = new ArrayList<>(baseFiles);
+        for (long id : ids) {
+            String name = "dictionary-" + HexFormat.of().toHexDigits(id);
+            if (baseFiles.stream().noneMatch(file -> file.name().equals(name))) {
+                files.add(directory.writeSharedFile(
+                        backupId, name, scanner.getDictionaries().getBytes(id)));
             }
         }
-        return new ScanResult(scan, directory.syncFile(backupId, name), liveCount, deletedCount);
+        return files;
     }
 }

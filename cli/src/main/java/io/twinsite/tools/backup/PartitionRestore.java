@@ -3,20 +3,24 @@ package io.twinsite.tools.backup;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
-import io.twinsite.protocol.scan.ScanKey;
-import io.twinsite.protocol.scan.ScannedDocument;
+import io.twinsite.model.RecordView;
+import io.twinsite.protocol.scan.ScanEntry;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.load.ContentWrite;
 import io.twinsite.tools.load.WriteOutcome;
+import io.twinsite.tools.scan.Dictionaries;
 import io.twinsite.tools.scan.PartitionScan;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Joins a backup's documents with a scan of one partition, and counts or writes those that differ. */
 final class PartitionRestore {
     private final PartitionScan scan;
     private final long planSequence;
-    private final BiConsumer<ContentWrite, Consumer<WriteOutcome>> writer;
+    private final Dictionaries.Decoder backupDecoder;
+    private final Dictionaries.Decoder siteDecoder;
+    private final @Nullable BiConsumer<ContentWrite, Consumer<WriteOutcome>> writer;
     private final ScanJoin join;
     private RestoreReport.KeySample created = RestoreReport.KeySample.EMPTY;
     private RestoreReport.KeySample replaced = RestoreReport.KeySample.EMPTY;
@@ -25,33 +29,48 @@ final class PartitionRestore {
     private long identicalCount;
     private long expiredCount;
 
-    /** A document whose change sequence exceeds {@code planSequence} is skipped, because no plan has announced it. */
-    PartitionRestore(PartitionScan scan, long planSequence, BiConsumer<ContentWrite, Consumer<WriteOutcome>> writer) {
+    /**
+     * A document whose change sequence exceeds {@code planSequence} is skipped, because no plan has announced it.
+     *
+     * @param writer null to count each write as successful, without making it
+     */
+    PartitionRestore(
+            PartitionScan scan,
+            long planSequence,
+            Dictionaries.Decoder backupDecoder,
+            Dictionaries.Decoder siteDecoder,
+            @Nullable BiConsumer<ContentWrite, Consumer<WriteOutcome>> writer) {
         this.scan = scan;
         this.planSequence = planSequence;
+        this.backupDecoder = backupDecoder;
+        this.siteDecoder = siteDecoder;
         this.writer = writer;
         this.join = new ScanJoin(scan);
     }
 
+    static boolean hasExpired(RecordView record) {
+        return record.getExpiryMillis() != Content.NO_EXPIRY && record.getExpiryMillis() <= System.currentTimeMillis();
+    }
+
     /** Calls must be in scan order. */
-    void restoreDocument(ScanKey scanKey, Content content) {
+    void restoreDocument(ScanEntry entry) {
+        RecordView record = entry.getRecord();
         // Writing it would remove a document that has been touched or created again since.
-        if (content.expiresBy(System.currentTimeMillis())) {
+        if (hasExpired(record)) {
             expiredCount++;
             return;
         }
-        Key key = scanKey.key();
-        ScannedDocument current = join.advanceScan(scanKey);
-        if (current != null && content.equals(current.content())) {
+        RecordView current = join.advanceScan(entry);
+        if (current != null && !current.isDeleted() && hasSameContent(record, current)) {
             identicalCount++;
-        } else if (current != null && current.changeSequence() > planSequence) {
-            skipped = skipped.withKey(key);
-        } else if (current != null && current.content() != null) {
-            submitWrite(new ContentWrite(key, content, ContentWrite.Mode.REPLACE, current.cas()));
-        } else if (scan.isLost(key)) {
-            replaceLostDocument(key, content);
+        } else if (current != null && current.getChangeSequence() > planSequence) {
+            skipped = skipped.withKey(record.getKey());
+        } else if (current != null && !current.isDeleted()) {
+            submitWrite(record, ContentWrite.Mode.REPLACE, current.getCas());
+        } else if (scan.isLost(record)) {
+            replaceLostDocument(record);
         } else {
-            submitWrite(new ContentWrite(key, content, ContentWrite.Mode.INSERT));
+            submitWrite(record, ContentWrite.Mode.INSERT, 0);
         }
     }
 
@@ -65,9 +84,16 @@ final class PartitionRestore {
                 created, replaced, skipped, oversized, identicalCount, expiredCount, join.getExtraCount());
     }
 
+    private boolean hasSameContent(RecordView record, RecordView current) {
+        return record.getContent().decodeContent().equals(current.getContent().decodeContent())
+                || backupDecoder.decodeContent(record).equals(siteDecoder.decodeContent(current));
+    }
+
     // Only a write without attributes or a condition succeeds without reading the lost document.
-    private void replaceLostDocument(Key key, Content content) {
-        if (!content.userAttributes().equals(Attributes.EMPTY)) {
+    private void replaceLostDocument(RecordView record) {
+        Key key = record.getKey();
+        Content content = backupDecoder.decodeContent(record);
+        if (writer != null && !content.userAttributes().equals(Attributes.EMPTY)) {
             writer.accept(
                     new ContentWrite(
                             key,
@@ -75,7 +101,7 @@ final class PartitionRestore {
                             ContentWrite.Mode.UPSERT),
                     outcome -> requireDefiniteOutcome(key, outcome));
         }
-        submitWrite(new ContentWrite(key, content, ContentWrite.Mode.UPSERT));
+        submitWrite(record, ContentWrite.Mode.UPSERT, 0);
     }
 
     private static void requireDefiniteOutcome(Key key, WriteOutcome outcome) {
@@ -85,20 +111,29 @@ final class PartitionRestore {
         }
     }
 
-    private void submitWrite(ContentWrite write) {
-        writer.accept(write, outcome -> {
-            if (outcome.status() == WriteOutcome.Status.TOO_LARGE) {
-                oversized = oversized.withKey(write.key());
-                return;
-            }
-            requireDefiniteOutcome(write.key(), outcome);
-            if (outcome.isSkipped()) {
-                skipped = skipped.withKey(write.key());
-            } else if (write.mode() == ContentWrite.Mode.INSERT) {
-                created = created.withKey(write.key());
-            } else {
-                replaced = replaced.withKey(write.key());
-            }
-        });
+    private void submitWrite(RecordView record, ContentWrite.Mode mode, long expectedCas) {
+        Key key = record.getKey();
+        if (writer == null) {
+            countOutcome(key, mode, WriteOutcome.WRITTEN);
+        } else {
+            writer.accept(
+                    new ContentWrite(key, backupDecoder.decodeContent(record), mode, expectedCas),
+                    outcome -> countOutcome(key, mode, outcome));
+        }
+    }
+
+    private void countOutcome(Key key, ContentWrite.Mode mode, WriteOutcome outcome) {
+        if (outcome.status() == WriteOutcome.Status.TOO_LARGE) {
+            oversized = oversized.withKey(key);
+            return;
+        }
+        requireDefiniteOutcome(key, outcome);
+        if (outcome.isSkipped()) {
+            skipped = skipped.withKey(key);
+        } else if (mode == ContentWrite.Mode.INSERT) {
+            created = created.withKey(key);
+        } else {
+            replaced = replaced.withKey(key);
+        }
     }
 }

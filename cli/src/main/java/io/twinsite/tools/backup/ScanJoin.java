@@ -1,19 +1,23 @@
 package io.twinsite.tools.backup;
 
-import io.twinsite.protocol.scan.ScanKey;
-import io.twinsite.protocol.scan.ScannedDocument;
+import io.twinsite.model.RecordView;
+import io.twinsite.protocol.scan.RecordQuery;
+import io.twinsite.protocol.scan.ScanEntry;
 import io.twinsite.tools.scan.PartitionScan;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up ascending keys in a scan. */
+/** Looks up ascending keys in a scan of a partition's documents and tombstones. */
 final class ScanJoin {
+    private static final RecordQuery QUERY = RecordQuery.ofAllDocuments(/* includesTombstones= */ true);
+
     private final PartitionScan scan;
-    private @Nullable ScannedDocument nextCurrent;
+    private @Nullable ScanEntry current;
+    private boolean isCurrentMatched;
     private long extraCount;
 
     ScanJoin(PartitionScan scan) {
         this.scan = scan;
-        this.nextCurrent = scan.readDocument();
+        this.current = scan.readEntry(QUERY);
     }
 
     /** Returns the number of passed live documents that matched no key. */
@@ -21,18 +25,23 @@ final class ScanJoin {
         return extraCount;
     }
 
-    /** Passes the site's documents up to {@code scanKey}, or all if it is null, and returns the one with that key. */
+    /**
+     * Passes the site's documents before {@code target}, or all if it is null, and returns the one with that key. The result
+     * is valid until the next call.
+     */
     @Nullable
-    ScannedDocument advanceScan(@Nullable ScanKey scanKey) {
-        while (nextCurrent != null && (scanKey == null || nextCurrent.scanKey().compareTo(scanKey) <= 0)) {
-            ScannedDocument current = nextCurrent;
-            nextCurrent = scan.readDocument();
-            if (current.scanKey().equals(scanKey)) {
-                return current;
+    RecordView advanceScan(@Nullable ScanEntry target) {
+        while (current != null) {
+            int order = target == null ? -1 : current.compareTo(target);
+            if (order >= 0) {
+                isCurrentMatched = order == 0;
+                return isCurrentMatched ? current.getRecord() : null;
             }
-            if (current.content() != null) {
+            if (!isCurrentMatched && !current.getRecord().isDeleted()) {
                 extraCount++;
             }
+            isCurrentMatched = false;
+            current = scan.readEntry(QUERY);
         }
         return null;
     }

@@ -55,7 +55,10 @@ final class BackupCommand {
         }
         var summary = BackupSummary.inspectBackup(directory, id, /* verifiesChecksums= */ false);
         output.printResult(summary, _ -> BackupPrinter.printBackups(List.of(summary)));
-        if (summary.state() != BackupSummary.State.COMPLETE) {
+        if (summary.state() == BackupSummary.State.UNFINISHED) {
+            Terminal.printDiagnostic(
+                    "This share is copied. The last share to end will finish backup %d.".formatted(id));
+        } else if (summary.state() != BackupSummary.State.COMPLETE) {
             throw new ToolException("the backup is incomplete: backup=" + id);
         }
     }

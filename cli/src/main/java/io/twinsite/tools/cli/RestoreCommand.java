@@ -17,6 +17,7 @@ import io.twinsite.tools.backup.OtherSiteGuard;
 import io.twinsite.tools.backup.RestoreReport;
 import io.twinsite.tools.load.ContentClient;
 import io.twinsite.tools.report.BackupPrinter;
+import io.twinsite.tools.scan.SiteScanner;
 import io.twinsite.tools.terminal.Terminal;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -86,18 +87,18 @@ final class RestoreCommand implements Callable<Integer> {
         String site = siteOptions.resolveSite(clusterOptions);
         try (var pages = scanOptions.connectToSite(cluster, site);
                 var apiClient = ApiClient.forSite(cluster, site)) {
+            SiteScanner scanner = scanOptions.createScanner(pages);
             var restorer = new BackupRestorer(
-                    new BackupDirectory(requireNonNull(root)),
-                    backupId,
-                    scanOptions.createScanner(pages),
-                    keyPrefix.getPrefix());
+                    new BackupDirectory(requireNonNull(root)), backupId, scanner, keyPrefix.getPrefix());
             RestoreReport report = RestoreReport.EMPTY;
             if (!restoresOnlyConflicts) {
                 checkCompleteness(restorer);
                 report = restorer.planRestore();
             }
             ConflictRestorer conflicts = restorer.createConflictRestorer(apiClient);
-            planConflicts(conflicts);
+            if (scanner.getShare().index() == 0) {
+                planConflicts(conflicts);
+            }
             reviewUncertainConflicts(conflicts);
             String planText = formatPlan(restorer, site, report, conflicts.getMissingCount());
             if (isDryRun) {

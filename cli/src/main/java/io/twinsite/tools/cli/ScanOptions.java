@@ -5,6 +5,7 @@ import io.twinsite.protocol.config.Validation;
 import io.twinsite.tools.scan.SitePages;
 import io.twinsite.tools.scan.SiteScanner;
 import java.time.Duration;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The mixin of the commands that scan every partition of a site. */
@@ -20,12 +21,15 @@ final class ScanOptions {
             description = "How long to retry an unavailable partition (default: 60s).")
     private Duration retryTimeout = Duration.ofSeconds(60);
 
+    @Mixin
+    private final ShareOptions share = new ShareOptions();
+
     SitePages connectToSite(ClusterFile cluster, String site) {
         Validation.requireInRange("--parallelism", parallelism, 1, MAX_PARALLELISM);
         return new SitePages(cluster, site, retryTimeout);
     }
 
     SiteScanner createScanner(SitePages pages) {
-        return new SiteScanner(pages, parallelism);
+        return new SiteScanner(pages, parallelism, share.parseShare());
     }
 }

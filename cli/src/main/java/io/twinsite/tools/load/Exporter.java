@@ -2,7 +2,11 @@ package io.twinsite.tools.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.KeyPrefix;
+import io.twinsite.model.RecordView;
+import io.twinsite.protocol.scan.RecordQuery;
+import io.twinsite.protocol.scan.ScanEntry;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.scan.PartitionScan;
 import io.twinsite.tools.scan.SiteScanner;
@@ -58,34 +62,36 @@ public final class Exporter {
     }
 
     private List<String> exportPartition(int partition, @Nullable KeyPrefix keyPrefix) throws IOException {
-        PartitionScan scan = scanner.startScan(partition, null, keyPrefix);
-        var batch = new ByteArrayOutputStream();
-        batch.writeBytes(RECORD_END);
-        for (var document = scan.readDocument(); document != null; document = scan.readDocument()) {
-            if (document.content() != null) {
-                batch.writeBytes(RecordWriter.formatLine(document.getKey(), document.content())
-                        .getBytes(UTF_8));
-                documentCount.increment();
-                scanner.countDocument();
-            }
-            if (batch.size() >= BATCH_BYTES) {
-                writeBatch(batch.toByteArray());
-                batch.reset();
-                batch.writeBytes(RECORD_END);
+        PartitionScan scan = scanner.startScan(partition, keyPrefix);
+        var query = RecordQuery.ofAllDocuments(/* includesTombstones= */ false);
+        var batch = new ByteWriter();
+        batch.writeRaw(RECORD_END, 0, RECORD_END.length);
+        try (var decoder = scanner.getDictionaries().createDecoder()) {
+            for (ScanEntry entry = scan.readEntry(query); entry != null; entry = scan.readEntry(query)) {
+                RecordView record = entry.getRecord();
+                if (!record.isDeleted()) {
+                    RecordWriter.writeLine(batch, record.getKey(), decoder.decodeView(record));
+                    documentCount.increment();
+                    scanner.countDocuments(1);
+                }
+                if (batch.getSize() >= BATCH_BYTES) {
+                    writeBatch(batch);
+                    batch.truncateTo(RECORD_END.length);
+                }
             }
         }
-        writeBatch(batch.toByteArray());
+        writeBatch(batch);
         return scan.listLostKeys();
     }
 
     /** {@code batch} is {@link #RECORD_END} followed by whole lines, so one write ends a record and opens another. */
-    private synchronized void writeBatch(byte[] batch) throws IOException {
-        if (batch.length > RECORD_END.length) {
+    private synchronized void writeBatch(ByteWriter batch) throws IOException {
+        if (batch.getSize() > RECORD_END.length) {
             if (!isRecordOpen) {
                 output.write(("{" + ExportMarkers.MARKER).getBytes(UTF_8));
             }
             int offset = isRecordOpen ? 0 : RECORD_END.length + "{".length();
-            output.write(batch, offset, batch.length - RECORD_END.length - offset);
+            output.write(batch.getBuffer(), offset, batch.getSize() - RECORD_END.length - offset);
             isRecordOpen = true;
         }
     }

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
 import io.twinsite.protocol.http.ExpiryTimes;
 import io.twinsite.tools.terminal.Terminal;
@@ -14,8 +16,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.StringJoiner;
-import org.jspecify.annotations.Nullable;
 
 /** Formats documents as the lines that {@link RecordReader} parses. Bytes that a line cannot hold exactly become base64. */
 final class RecordWriter {
@@ -29,63 +29,97 @@ final class RecordWriter {
 
     private RecordWriter() {}
 
-    /** Returns the line with its line feed. */
-    static String formatLine(Key key, Content content) {
-        var line = new StringJoiner(",", "{", "}\n");
-        if (!key.getCollection().isDefault()) {
-            line.add("\"collection\":\"" + key.getCollection() + '"');
+    /** Appends the line with its line feed. {@code content} is raw. */
+    static void writeLine(ByteWriter line, Key key, ContentView content) {
+        writeText(line, key.getCollection().isDefault() ? "{" : "{\"collection\":\"" + key.getCollection() + "\",");
+        writeKey(line, key);
+        byte[] buffer = content.getBodyBuffer();
+        boolean isEmbeddable = isEmbeddableJson(buffer, content.getBodyOffset(), content.getBodyBytes());
+        if (!isEmbeddable || content.getFlags() != Content.JSON_FLAGS) {
+            writeText(line, ",\"flags\":" + Integer.toUnsignedString(content.getFlags()));
         }
-        String keyText = key.decodeText();
-        line.add(
-                Arrays.equals(keyText.getBytes(UTF_8), key.getBytes())
-                        ? "\"key\":" + Terminal.formatJson(keyText)
-                        : "\"key_base64\":" + formatBase64(key.getBytes()));
-        String body = toEmbeddableJson(content.body());
-        if (body == null || content.flags() != Content.JSON_FLAGS) {
-            line.add("\"flags\":" + Integer.toUnsignedString(content.flags()));
+        if (content.getExpiryMillis() != Content.NO_EXPIRY || content.getUserAttributeBytes() > 0) {
+            Content fields = content.decodeWithBody(Content.EMPTY.body());
+            if (fields.hasExpiry()) {
+                writeText(line, ",\"expires_at\":\"" + ExpiryTimes.formatTime(fields) + '"');
+            }
+            writeAttributes(line, fields.userAttributes());
         }
-        if (content.hasExpiry()) {
-            line.add("\"expires_at\":\"" + ExpiryTimes.formatTime(content) + '"');
+        if (isEmbeddable) {
+            writeText(line, ",\"body\":");
+            line.writeRaw(buffer, content.getBodyOffset(), content.getBodyBytes());
+        } else {
+            writeText(
+                    line,
+                    ",\"body_base64\":" + formatBase64(content.decodeContent().body()));
         }
-        addAttributes(line, content.userAttributes());
-        return line.add(body == null ? "\"body_base64\":" + formatBase64(content.body()) : "\"body\":" + body)
-                .toString();
+        writeText(line, "}\n");
     }
 
-    private static void addAttributes(StringJoiner line, Attributes attributes) {
+    private static void writeKey(ByteWriter line, Key key) {
+        byte[] bytes = key.getBytes();
+        String text = key.decodeText();
+        if (isPrintableAscii(bytes, 0, bytes.length) && text.indexOf('"') < 0 && text.indexOf('\\') < 0) {
+            writeText(line, "\"key\":\"" + text + '"');
+        } else if (Arrays.equals(text.getBytes(UTF_8), bytes)) {
+            writeText(line, "\"key\":" + Terminal.formatJson(text));
+        } else {
+            writeText(line, "\"key_base64\":" + formatBase64(bytes));
+        }
+    }
+
+    private static void writeAttributes(ByteWriter line, Attributes attributes) {
         var plainFields = new ArrayList<String>();
         var encodedFields = new ArrayList<String>();
         attributes.toMap().forEach((name, json) -> {
             byte[] bytes = json.getBytes(UTF_8);
-            if (toEmbeddableJson(bytes) == null) {
-                encodedFields.add(Terminal.formatJson(name) + ":" + formatBase64(bytes));
-            } else {
+            if (isEmbeddableJson(bytes, 0, bytes.length)) {
                 plainFields.add(Terminal.formatJson(name) + ":" + json);
+            } else {
+                encodedFields.add(Terminal.formatJson(name) + ":" + formatBase64(bytes));
             }
         });
         if (!plainFields.isEmpty()) {
-            line.add("\"attributes\":{" + String.join(",", plainFields) + "}");
+            writeText(line, ",\"attributes\":{" + String.join(",", plainFields) + "}");
         }
         if (!encodedFields.isEmpty()) {
-            line.add("\"attributes_base64\":{" + String.join(",", encodedFields) + "}");
+            writeText(line, ",\"attributes_base64\":{" + String.join(",", encodedFields) + "}");
         }
     }
 
-    /** Returns null unless {@code bytes} are one UTF-8 JSON value without control characters or surrounding spaces. */
-    private static @Nullable String toEmbeddableJson(byte[] bytes) {
-        try (JsonParser parser = JSON_FACTORY.createParser(bytes)) {
+    /** Returns whether the range is one UTF-8 JSON value without control characters or surrounding spaces. */
+    private static boolean isEmbeddableJson(byte[] buffer, int offset, int length) {
+        try (JsonParser parser = JSON_FACTORY.createParser(buffer, offset, length)) {
             if (parser.nextToken() == null) {
-                return null;
+                return false;
             }
             parser.skipChildren().finishToken();
-            if (parser.nextToken() != null || bytes[0] == ' ' || bytes[bytes.length - 1] == ' ') {
-                return null;
+            if (parser.nextToken() != null || buffer[offset] == ' ' || buffer[offset + length - 1] == ' ') {
+                return false;
             }
         } catch (IOException _) {
-            return null;
+            return false;
         }
-        var text = new String(bytes, UTF_8);
-        return Arrays.equals(Terminal.escapeText(text).getBytes(UTF_8), bytes) ? text : null;
+        if (isPrintableAscii(buffer, offset, length)) {
+            return true;
+        }
+        byte[] escaped =
+                Terminal.escapeText(new String(buffer, offset, length, UTF_8)).getBytes(UTF_8);
+        return Arrays.equals(escaped, 0, escaped.length, buffer, offset, offset + length);
+    }
+
+    // The loop has no branch, so the compiler vectorizes it.
+    private static boolean isPrintableAscii(byte[] buffer, int offset, int length) {
+        int signs = 0;
+        for (int index = offset; index < offset + length; index++) {
+            signs |= (buffer[index] - ' ') | ('~' - buffer[index]);
+        }
+        return signs >= 0;
+    }
+
+    private static void writeText(ByteWriter line, String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        line.writeRaw(bytes, 0, bytes.length);
     }
 
     private static String formatBase64(byte[] bytes) {

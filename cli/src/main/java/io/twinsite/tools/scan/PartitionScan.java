@@ -1,31 +1,38 @@
 package io.twinsite.tools.scan;
 
+import static java.util.Objects.requireNonNull;
+
+import io.twinsite.model.ByteReader;
 import io.twinsite.model.Key;
-import io.twinsite.protocol.scan.PartitionPage;
-import io.twinsite.protocol.scan.ScannedDocument;
+import io.twinsite.model.RecordView;
+import io.twinsite.protocol.scan.RecordPage;
+import io.twinsite.protocol.scan.RecordQuery;
+import io.twinsite.protocol.scan.ScanEntry;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates over one partition's documents and tombstones in scan order, with one page in memory. */
+/** Iterates over one partition's records in scan order, with one page in memory. An entry is valid until the next. */
 public final class PartitionScan {
     private static final int MAX_LISTED_KEYS = 10;
 
-    private final Function<String, PartitionPage> pageFetcher;
+    private final PageFetcher pageFetcher;
     private final List<Optional<Key>> lostDocuments = new ArrayList<>();
     private final Set<Key> lostKeys = new HashSet<>();
-    private PartitionPage page;
-    private int documentIndex;
-    private long digest;
+    private final ScanEntry entry = new ScanEntry();
+    private @Nullable RecordPage page;
+    private ByteReader entries = new ByteReader(new byte[0]);
 
-    PartitionScan(PartitionPage firstPage, Function<String, PartitionPage> pageFetcher) {
+    @FunctionalInterface
+    interface PageFetcher {
+        RecordPage fetchPage(@Nullable String cursor, RecordQuery query);
+    }
+
+    PartitionScan(PageFetcher pageFetcher) {
         this.pageFetcher = pageFetcher;
-        this.page = firstPage;
-        startPage();
     }
 
     /** Summarizes the results of {@link #listLostKeys} for an error message. */
@@ -35,15 +42,28 @@ public final class PartitionScan {
     }
 
     /** Returns null at the end of the partition. */
-    public @Nullable ScannedDocument readDocument() {
-        while (documentIndex == page.documents().size()) {
-            if (page.isLast()) {
-                return null;
-            }
-            page = pageFetcher.apply(page.nextCursor());
-            startPage();
+    public @Nullable ScanEntry readEntry(RecordQuery query) {
+        while (!entries.hasRemaining() && hasNextPage()) {
+            var _ = fetchNextPage(query);
         }
-        return page.documents().get(documentIndex++);
+        return readPageEntry();
+    }
+
+    public boolean hasNextPage() {
+        return page == null || !page.isLast();
+    }
+
+    public RecordPage fetchNextPage(RecordQuery query) {
+        page = pageFetcher.fetchPage(page == null ? null : page.nextCursor(), query);
+        entries = page.createEntryReader();
+        lostDocuments.addAll(page.lostDocuments());
+        page.lostDocuments().forEach(key -> key.ifPresent(lostKeys::add));
+        return page;
+    }
+
+    /** Returns null at the end of the page. */
+    public @Nullable ScanEntry readPageEntry() {
+        return entries.hasRemaining() ? entry.wrap(entries) : null;
     }
 
     /** Returns a name for each document without an intact copy that the scan has passed. */
@@ -53,29 +73,18 @@ public final class PartitionScan {
                 .toList();
     }
 
-    /** Returns whether the scan has passed {@code key} as a document without an intact copy. */
-    public boolean isLost(Key key) {
-        return lostKeys.contains(key);
+    /** Returns whether the scan has passed the key of {@code record} as a document without an intact copy. */
+    public boolean isLost(RecordView record) {
+        return !lostKeys.isEmpty() && lostKeys.contains(record.getKey());
     }
 
-    /** Returns the sum of the pages' digests. */
-    public long getDigest() {
-        return digest;
-    }
-
+    /** Requires a page. */
     public long getStartSequence() {
-        return page.startSequence();
+        return requireNonNull(page).startSequence();
     }
 
-    /** Once the scan has ended, returns the cursor for a scan of the later changes. */
+    /** Once the scan has ended, returns the cursor for {@link PageSource#isCursorValid}. */
     public String getNextCursor() {
-        return page.nextCursor();
-    }
-
-    private void startPage() {
-        documentIndex = 0;
-        digest += page.digest();
-        lostDocuments.addAll(page.lostDocuments());
-        page.lostDocuments().forEach(key -> key.ifPresent(lostKeys::add));
+        return requireNonNull(page).nextCursor();
     }
 }

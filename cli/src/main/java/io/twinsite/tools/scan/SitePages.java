@@ -9,6 +9,8 @@ import io.twinsite.protocol.http.CollectionList;
 import io.twinsite.protocol.http.PartitionList;
 import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.scan.PartitionPage;
+import io.twinsite.protocol.scan.RecordPage;
+import io.twinsite.protocol.scan.RecordQuery;
 import io.twinsite.tools.Polling;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
@@ -36,6 +38,9 @@ public final class SitePages implements PageSource, AutoCloseable {
     private final Map<Integer, String> leadersByPartition = new HashMap<>();
     private final Map<String, ApiClient> clientsByLeader = new ConcurrentHashMap<>();
 
+    /** Whether the site runs release 0.3.0. */
+    private volatile boolean isReleasedSite;
+
     public SitePages(ClusterFile cluster, String site, Duration retryTimeout) {
         this.cluster = cluster;
         this.site = site;
@@ -58,17 +63,31 @@ public final class SitePages implements PageSource, AutoCloseable {
     }
 
     @Override
-    public PartitionPage fetchPage(int partition, @Nullable String cursor, @Nullable KeyPrefix keyPrefix) {
-        ApiRequest request = createRequest(partition, cursor);
-        if (keyPrefix != null) {
-            request.setParameters(ApiPaths.toParameters(keyPrefix));
+    public RecordPage fetchPage(
+            int partition, @Nullable String cursor, @Nullable KeyPrefix keyPrefix, RecordQuery query) {
+        if (!isReleasedSite) {
+            try {
+                ApiRequest request = createRequest("POST", ApiPaths.PARTITION_RECORDS, partition, cursor)
+                        .setBody(query.toBytes());
+                return RecordPage.fromBytes(fetchPageBytes(partition, request, keyPrefix));
+            } catch (ToolException e) {
+                if (!(e.getCause() instanceof ApiException problem && problem.getCode() == ProblemCode.NOT_FOUND)) {
+                    throw e;
+                }
+                isReleasedSite = true;
+            }
         }
-        return fetchUnlessExpired(partition, request).orElseThrow(() -> new ExpiredCursorException(partition));
+        ApiRequest request = createRequest("GET", ApiPaths.PARTITION_SCAN, partition, cursor);
+        return RecordPage.fromReleasedPage(
+                PartitionPage.fromBytes(fetchPageBytes(partition, request, keyPrefix)), partition);
     }
 
     @Override
     public boolean isCursorValid(int partition, String cursor) {
-        return fetchUnlessExpired(partition, createRequest(partition, cursor).setParameter("limit", 1))
+        return fetchUnlessExpired(
+                        partition,
+                        createRequest("GET", ApiPaths.PARTITION_SCAN, partition, cursor)
+                                .setParameter("limit", 1))
                 .isPresent();
     }
 
@@ -89,18 +108,26 @@ public final class SitePages implements PageSource, AutoCloseable {
         clientsByLeader.values().forEach(ApiClient::close);
     }
 
-    private static ApiRequest createRequest(int partition, @Nullable String cursor) {
-        var request = ApiRequest.get(ApiPaths.PARTITION_SCAN, Integer.toString(partition));
+    private static ApiRequest createRequest(String method, String template, int partition, @Nullable String cursor) {
+        var request =
+                ApiRequest.of(method, template, Integer.toString(partition)).markReadOnly();
         return cursor == null ? request : request.setParameter("cursor", cursor);
     }
 
-    private Optional<PartitionPage> fetchUnlessExpired(int partition, ApiRequest request) {
+    private byte[] fetchPageBytes(int partition, ApiRequest request, @Nullable KeyPrefix keyPrefix) {
+        if (keyPrefix != null) {
+            request.setParameters(ApiPaths.toParameters(keyPrefix));
+        }
+        return fetchUnlessExpired(partition, request).orElseThrow(() -> new ExpiredCursorException(partition));
+    }
+
+    private Optional<byte[]> fetchUnlessExpired(int partition, ApiRequest request) {
         ApiClient client =
                 clientsByLeader.computeIfAbsent(leadersByPartition.getOrDefault(partition, ""), this::createClient);
         long startNanos = System.nanoTime();
         while (true) {
             try {
-                return Optional.of(PartitionPage.fromBytes(client.fetchBytes(request)));
+                return Optional.of(client.fetchBytes(request));
             } catch (ToolException e) {
                 ProblemCode code = e instanceof ApiException problem ? problem.getCode() : ProblemCode.UNAVAILABLE;
                 if (code == ProblemCode.CURSOR_EXPIRED) {

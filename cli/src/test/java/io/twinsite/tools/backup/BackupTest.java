@@ -13,6 +13,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.KeyPrefix;
 import io.twinsite.protocol.http.ApiJson;
 import io.twinsite.protocol.http.ConflictExportLine;
+import io.twinsite.tools.Share;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.load.BulkLoader;
 import io.twinsite.tools.load.Exporter;
@@ -46,7 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BackupTest {
     private static final int KEY_COUNT = 100;
 
-    private final FakeSite site = new FakeSite(4);
+    private FakeSite site = new FakeSite(4);
     private boolean isConflictLogReachable = true;
     private String siteName = "east";
     private BackupDirectory directory;
@@ -75,6 +76,92 @@ class BackupTest {
             assertThat(inspectBackup(expected.getKey()).documentCount())
                     .isEqualTo(expected.getValue().size());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void incrementReadsAndStoresOnlyChanges(boolean isReleasedSite) throws IOException {
+        site = new FakeSite(1, 1 << 10);
+        site.isReleasedSite = isReleasedSite;
+        IntStream.range(0, KEY_COUNT).forEach(index -> site.writeDocument("key-" + index, "0"));
+        createBackup();
+        site.writeDocument("key-1", "1");
+        site.writeDocument("key-2", null);
+        site.purgeDocument("key-3");
+        site.writeDocument("new", "1");
+        site.readCount = 0;
+
+        BackupSummary summary = createBackup();
+
+        assertThat(site.readCount).isEqualTo(isReleasedSite ? KEY_COUNT : 2);
+        assertThat(List.of(summary.documentCount(), summary.deletedCount())).containsExactly(KEY_COUNT - 1L, 2L);
+        assertThat(summary.requiredIds()).containsExactly(1);
+        assertThat(summary.sizeBytes()).isLessThan(inspectBackup(1).sizeBytes() / 4);
+        assertThat(restoreIntoEmptySite(2, 4)).isEqualTo(site.getBodies());
+    }
+
+    @Test
+    void incrementCoversMoreDocumentsThanOneRequestNames() throws IOException {
+        site = new FakeSite(1, 64);
+        IntStream.range(0, 20_000).forEach(index -> site.writeDocument("key-" + index, "0"));
+        createBackup();
+        IntStream.range(0, 200).forEach(index -> site.writeDocument("key-" + 150 * index, index % 2 == 0 ? null : "1"));
+
+        assertThat(restoreIntoEmptySite(createBackup().id(), 1)).isEqualTo(site.getBodies());
+    }
+
+    @Test
+    void lastShareFinishesBackup() throws IOException {
+        assertThat(createShareOfBackup(1, 3).state()).isEqualTo(BackupSummary.State.UNFINISHED);
+        assertThat(createShareOfBackup(0, 2).state()).isEqualTo(BackupSummary.State.UNFINISHED);
+        assertThat(createShareOfBackup(0, 3).state()).isEqualTo(BackupSummary.State.UNFINISHED);
+        assertThat(createShareOfBackup(2, 3).state())
+                .as("after another division")
+                .isEqualTo(BackupSummary.State.UNFINISHED);
+        site.unavailablePartitions.add(0);
+        assertThatThrownBy(() -> createShareOfBackup(0, 3)).hasMessageContaining("partition=0");
+        assertThat(createShareOfBackup(1, 3).state())
+                .as("after a failed share")
+                .isEqualTo(BackupSummary.State.UNFINISHED);
+        site.unavailablePartitions.clear();
+
+        assertThat(createShareOfBackup(0, 3).state()).isEqualTo(BackupSummary.State.COMPLETE);
+        assertThat(directory.listIds()).containsExactly(1);
+        assertThat(restoreIntoEmptySite(1, 4)).isEqualTo(site.getBodies());
+    }
+
+    @Test
+    void sharedBackupReportsDocumentsThatAnyShareMisses() throws IOException {
+        createBackup();
+        site.eraseHistory();
+        site.acceptsResumedCursors = false;
+        createShareOfBackup(0, 2);
+
+        assertThat(createShareOfBackup(1, 2).problems())
+                .singleElement()
+                .asString()
+                .contains("document_count=" + KEY_COUNT);
+    }
+
+    @Test
+    void sharesOfRestoreAndExportCoverEachDocumentOnce() throws IOException {
+        createBackup();
+        var target = new FakeSite(8);
+        long createdCount = 0;
+        var output = new ByteArrayOutputStream();
+        for (int index = 0; index < 3; index++) {
+            var restorer = new BackupRestorer(directory, null, new SiteScanner(target, 2, new Share(index, 3)), null);
+            restorer.planRestore();
+            RestoreReport report = restorer.restoreDocuments(target::sendWrite);
+            assertThat(report.identicalCount()).isZero();
+            createdCount += report.created().count();
+            new Exporter(new SiteScanner(site, 2, new Share(index, 3)), output).exportDocuments(null);
+        }
+
+        assertThat(createdCount).isEqualTo(KEY_COUNT);
+        assertThat(target.getBodies()).isEqualTo(site.getBodies());
+        LoadResult result = loadRecords(output.toByteArray(), new FakeSite(4));
+        assertThat(List.of(result.loadedCount(), result.skippedCount())).containsExactly((long) KEY_COUNT, 0L);
     }
 
     @Test
@@ -357,17 +444,17 @@ class BackupTest {
         long initialCount = system.getOpenFileDescriptorCount();
 
         try (var reader = new MergingReader(directory, Collections.nCopies(500, file))) {
-            assertThat(reader.readDocument()).isNotNull();
+            assertThat(reader.readEntry()).isNotNull();
             assertThat(system.getOpenFileDescriptorCount()).isLessThan(initialCount + 100);
         }
     }
 
     @Test
     void refusesNewerFormat() throws IOException {
-        ChecksummedFiles.writeText(directory.getPath(1, "manifest"), "{\"format_version\":2,\"id\":{}}");
+        ChecksummedFiles.writeText(directory.getPath(1, "manifest"), "{\"format_version\":3,\"id\":{}}");
 
-        assertThatThrownBy(this::createBackup).hasMessageContaining("format_version=2");
-        assertThatThrownBy(() -> restoreIntoEmptySite(null, 4)).hasMessageContaining("format_version=2");
+        assertThatThrownBy(this::createBackup).hasMessageContaining("format_version=3");
+        assertThatThrownBy(() -> restoreIntoEmptySite(null, 4)).hasMessageContaining("format_version=3");
     }
 
     @Test
@@ -442,9 +529,14 @@ class BackupTest {
     }
 
     private BackupSummary createBackup() throws IOException {
+        return createShareOfBackup(0, 1);
+    }
+
+    private BackupSummary createShareOfBackup(int index, int count) throws IOException {
         var conflicts = new ConflictExportLine.Summary(false, isConflictLogReachable, 0, 0, 0, List.of(), List.of());
-        return inspectBackup(
-                new BackupCreator(directory, new SiteScanner(site, 1), siteName, _ -> conflicts).createBackup(false));
+        return inspectBackup(new BackupCreator(
+                        directory, new SiteScanner(site, 1, new Share(index, count)), siteName, _ -> conflicts)
+                .createBackup(false));
     }
 
     private BackupSummary inspectBackup(int id) {
@@ -456,7 +548,7 @@ class BackupTest {
     }
 
     private Map<String, String> restoreIntoEmptySite(Integer id, int partitionCount) throws IOException {
-        var target = new FakeSite(partitionCount);
+        var target = new FakeSite(partitionCount, site.positionCount);
         BackupRestorer restorer = createRestorer(id, target, null);
         RestoreReport plan = restorer.planRestore();
         assertThat(restorer.restoreDocuments(target::sendWrite).created().count())

@@ -3,20 +3,26 @@ package io.twinsite.tools.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.KeyPrefix;
 import io.twinsite.model.Site;
 import io.twinsite.model.Version;
 import io.twinsite.protocol.http.CollectionList;
+import io.twinsite.protocol.scan.KnownVersions;
 import io.twinsite.protocol.scan.PartitionPage;
+import io.twinsite.protocol.scan.RecordPage;
+import io.twinsite.protocol.scan.RecordQuery;
+import io.twinsite.protocol.scan.ScanEntry;
 import io.twinsite.protocol.scan.ScanKey;
 import io.twinsite.protocol.scan.ScannedDocument;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.load.ContentWrite;
 import io.twinsite.tools.load.WriteOutcome;
-import io.twinsite.tools.scan.ExpiredCursorException;
 import io.twinsite.tools.scan.PageSource;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,18 +36,27 @@ import java.util.stream.Stream;
 
 /** An in-memory site with small pages. It accepts every cursor, as a cluster that has reissued its sequences does. */
 final class FakeSite implements PageSource {
-    private static final int POSITION_COUNT = 8;
 
     private final int partitionCount;
+    final int positionCount;
+    private final Set<Integer> checkedPartitions = new HashSet<>();
     private final TreeMap<ScanKey, ScannedDocument> documents = new TreeMap<>();
     final Set<Integer> unavailablePartitions = new HashSet<>();
     final Set<Integer> scannedPartitions = new HashSet<>();
     final Set<String> lostKeys = new HashSet<>();
     boolean acceptsResumedCursors = true;
+    boolean isReleasedSite;
+    int readCount;
     private long timestamp;
     private long sequence;
 
+    /** Most keys share their scan position. */
     FakeSite(int partitionCount) {
+        this(partitionCount, 8);
+    }
+
+    FakeSite(int partitionCount, int positionCount) {
+        this.positionCount = positionCount;
         this.partitionCount = partitionCount;
     }
 
@@ -90,20 +105,13 @@ final class FakeSite implements PageSource {
     }
 
     @Override
-    public synchronized PartitionPage fetchPage(int partition, String cursor, KeyPrefix keyPrefix) {
-        long[] fields = Stream.of(requireNonNullElse(cursor, "0,0,0").split(","))
+    public synchronized RecordPage fetchPage(int partition, String cursor, KeyPrefix keyPrefix, RecordQuery query) {
+        long[] fields = Stream.of(requireNonNullElse(cursor, "0," + sequence).split(","))
                 .mapToLong(Long::parseLong)
                 .toArray();
-        long afterSequence = fields[0];
-        long position = fields[1];
-        long startSequence = position == 0 ? sequence : fields[2];
+        long position = fields[0];
         if (position > 0 && unavailablePartitions.contains(partition)) {
             throw new ToolException("unavailable: partition=" + partition);
-        }
-        if (cursor == null) {
-            scannedPartitions.add(partition);
-        } else if (position == 0 && !acceptsResumedCursors) {
-            throw new ExpiredCursorException(partition);
         }
         Predicate<ScanKey> isInPage =
                 scanKey -> scanKey.position() == position && scanKey.key().getPartition(partitionCount) == partition;
@@ -111,31 +119,49 @@ final class FakeSite implements PageSource {
                 .filter(document -> isInPage.test(document.scanKey())
                         && !lostKeys.contains(document.getKey().toString()))
                 .toList();
-        boolean isLast = position == POSITION_COUNT - 1;
-        return PartitionPage.fromBytes(new PartitionPage(
-                        range.stream()
-                                .filter(document -> document.changeSequence() > afterSequence
-                                        && ScanKey.hasPrefix(document.getKey(), keyPrefix))
-                                .toList(),
+        KnownVersions known = RecordQuery.fromBytes(query.toBytes()).known();
+        if (position == 0 && !checkedPartitions.remove(partition)) {
+            scannedPartitions.add(partition);
+        }
+        var entries = new ByteWriter();
+        var unchangedIndexes = new BitSet();
+        for (ScannedDocument document : range) {
+            Version version = document.version();
+            if (range.size() == 1
+                    && !isReleasedSite
+                    && known.hasVersion(position, version.timestamp(), version.site())) {
+                unchangedIndexes.set(known.findIndex(position));
+            } else if ((document.content() != null || query.includesTombstones() || isReleasedSite)
+                    && ScanKey.hasPrefix(document.getKey(), keyPrefix)) {
+                ScanEntry.writeDocument(entries, partition, document);
+                readCount++;
+            }
+        }
+        return RecordPage.fromBytes(new RecordPage(
+                        ByteBuffer.wrap(entries.toByteArray()),
+                        List.of(),
+                        unchangedIndexes,
                         lostKeys.stream()
-                                .map(FakeSite::toScanKey)
+                                .map(this::toScanKey)
                                 .filter(isInPage)
                                 .map(scanKey -> Optional.of(scanKey.key()))
                                 .toList(),
-                        range.stream().mapToLong(ScannedDocument::computeDigest).sum(),
-                        startSequence,
-                        isLast ? PartitionPage.END_POSITION : position + 1,
-                        isLast ? startSequence + ",0,0" : afterSequence + "," + (position + 1) + "," + startSequence)
+                        fields[1],
+                        position == positionCount - 1 ? PartitionPage.END_POSITION : position + 1,
+                        (position + 1) + "," + fields[1])
                 .toBytes());
     }
 
     @Override
-    public boolean isCursorValid(int partition, String cursor) {
+    public synchronized boolean isCursorValid(int partition, String cursor) {
+        if (acceptsResumedCursors) {
+            checkedPartitions.add(partition);
+        }
         return acceptsResumedCursors;
     }
 
-    private static ScanKey toScanKey(String key) {
-        return new ScanKey(Math.floorMod(key.hashCode(), POSITION_COUNT), Key.of(key));
+    private ScanKey toScanKey(String key) {
+        return new ScanKey(Math.floorMod(key.hashCode(), positionCount), Key.of(key));
     }
 
     @Override

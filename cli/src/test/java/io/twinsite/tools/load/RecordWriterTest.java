@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.CollectionName;
 import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
 import java.io.ByteArrayInputStream;
@@ -76,15 +78,21 @@ class RecordWriterTest {
     void writesJsonDocumentAsPlainRecord() {
         var content = Content.ofRaw(Content.JSON_FLAGS, "{\"city\": \"Köln\"}".getBytes(UTF_8));
 
-        assertThat(RecordWriter.formatLine(Key.of("pallet-7"), content))
+        assertThat(formatLine(Key.of("pallet-7"), content))
                 .isEqualTo("{\"key\":\"pallet-7\",\"body\":{\"city\": \"Köln\"}}\n");
     }
 
     private static void assertRoundTrip(Key key, Content content) throws IOException {
         var reader = new RecordReader(
-                new ByteArrayInputStream(RecordWriter.formatLine(key, content).getBytes(UTF_8)), null);
+                new ByteArrayInputStream(formatLine(key, content).getBytes(UTF_8)), null);
 
         assertThat(reader.readRecord()).isEqualTo(new LoadRecord(1, key, content));
         assertThat(reader.readRecord()).isNull();
+    }
+
+    private static String formatLine(Key key, Content content) {
+        var line = new ByteWriter();
+        RecordWriter.writeLine(line, key, new ContentView().wrap(content));
+        return new String(line.toByteArray(), UTF_8);
     }
 }

@@ -29,9 +29,17 @@ public record KeyPrefix(CollectionName collection, byte[] bytes) {
     }
 
     public boolean matchesKey(Key key) {
-        return collection.equals(key.getCollection())
-                && key.getBytes().length >= bytes.length
-                && Arrays.equals(key.getBytes(), 0, bytes.length, bytes, 0, bytes.length);
+        return matchesBytes(key.getCollection(), key.getBytes(), 0, key.getBytes().length);
+    }
+
+    public boolean matchesRecord(RecordView record) {
+        return matchesBytes(record.getCollection(), record.getBuffer(), record.getKeyOffset(), record.getKeyLength());
+    }
+
+    private boolean matchesBytes(CollectionName keyCollection, byte[] buffer, int offset, int length) {
+        return collection.equals(keyCollection)
+                && length >= bytes.length
+                && Arrays.equals(buffer, offset, offset + bytes.length, bytes, 0, bytes.length);
     }
 
     /** Returns the bytes as text, without the collection. */

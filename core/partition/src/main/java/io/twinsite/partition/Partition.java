@@ -96,6 +96,11 @@ public final class Partition implements StateMachine {
                 || requireLeader().getLocks().needsRead(write);
     }
 
+    /** Returns the time by which a request finds a document expired, unless it {@link #isBlocked}. Requires a leader. */
+    public long getExpiryTimeMillis() {
+        return requireLeader().getExpirer().getTimeMillis();
+    }
+
     /** Returns whether a request may have to expire the document, which reads all its metadata. Requires a leader. */
     public boolean expiresSoon(Key key) {
         return requireLeader().getExpirer().expiresSoon(key);

@@ -16,6 +16,7 @@ import io.twinsite.partition.api.PartitionStatus;
 import io.twinsite.partition.api.PurgedRange;
 import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.api.Verdict;
+import io.twinsite.partition.compression.BodyDecoder;
 import io.twinsite.partition.conflict.ConflictFeedReader;
 import io.twinsite.partition.conflict.ConflictReader;
 import io.twinsite.partition.feed.FeedEpochs;
@@ -24,6 +25,7 @@ import io.twinsite.partition.lock.LockRecord;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.PartitionHeader;
+import io.twinsite.storage.RecordVisitor;
 import io.twinsite.storage.ScanOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,6 +157,18 @@ final class ReplicaQueries implements PartitionQueries {
             decodedBytes += content.getSizeBytes();
         }
         return new ScanPage(documents, page.nextPosition(), page.lostRecords());
+    }
+
+    @Override
+    public long visitRecords(long position, RecordVisitor visitor) {
+        return state.getStorage().getAppliedIndex() == 0
+                ? ScanOrder.END
+                : state.getStorage().getDocuments().visitRecords(position, visitor);
+    }
+
+    @Override
+    public BodyDecoder getBodyDecoder() {
+        return state.getBodyDecoder();
     }
 
     @Override

@@ -112,6 +112,16 @@ public interface DocumentTable {
      */
     DocumentPage scanDocuments(long position, int maxCount, int maxBytes);
 
+    /**
+     * Like {@link #scanDocuments}, without decoding the records, and returns the next position. After an exception, the
+     * visitor must discard what this call has passed to it.
+     */
+    default long visitRecords(long position, RecordVisitor visitor) {
+        DocumentPage page = scanDocuments(position, 1, 1);
+        page.documents().forEach(visitor::visitDocument);
+        return page.nextPosition();
+    }
+
     /** Like {@link #scanDocuments}, but reads no bodies: every returned document has empty content. */
     DocumentPage scanMetadata(long position, int maxCount);
 

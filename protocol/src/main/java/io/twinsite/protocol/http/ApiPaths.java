@@ -40,6 +40,12 @@ public final class ApiPaths {
     /** GET {@code ?cursor=&collection=&key_prefix=&limit=} returns a {@link io.twinsite.protocol.scan.PartitionPage}. */
     public static final String PARTITION_SCAN = "/v1/partitions/{partition}/scan";
 
+    /**
+     * POST a {@link io.twinsite.protocol.scan.RecordQuery} with {@code ?cursor=&collection=&key_prefix=} returns a {@link
+     * io.twinsite.protocol.scan.RecordPage}.
+     */
+    public static final String PARTITION_RECORDS = "/v1/partitions/{partition}/records";
+
     /** GET returns an {@link Explanation}. */
     public static final String EXPLAIN = DOCUMENT + "/explain";
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * One page of a partition scan.
+ * One page of a partition scan, as release 0.3.0 sends and expects it. Later releases use a {@link RecordPage}.
  *
  * @param documents the documents and tombstones that changed after the scan's first cursor, in {@link ScanKey} order
  * @param lostDocuments the documents in the page's range that have no intact copy, with the key if that is known
@@ -36,13 +36,9 @@ public record PartitionPage(
         for (int count = reader.readCount(); count > 0; count--) {
             documents.add(ScannedDocument.readState(ScanKey.readFrom(reader), reader));
         }
-        var lostDocuments = new ArrayList<Optional<Key>>();
-        for (int count = reader.readCount(); count > 0; count--) {
-            lostDocuments.add(reader.readBoolean() ? Optional.of(Key.readFrom(reader)) : Optional.empty());
-        }
         return new PartitionPage(
                 documents,
-                lostDocuments,
+                readLostDocuments(reader),
                 reader.readLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
@@ -68,11 +64,7 @@ public record PartitionPage(
             document.scanKey().writeTo(writer);
             document.writeState(writer);
         }
-        writer.writeVarLong(lostDocuments.size());
-        for (Optional<Key> lostKey : lostDocuments) {
-            writer.writeBoolean(lostKey.isPresent());
-            lostKey.ifPresent(key -> key.writeTo(writer));
-        }
+        writeLostDocuments(lostDocuments, writer);
         writer.writeLong(digest);
         writer.writeVarLong(startSequence);
         writer.writeVarLong(nextPosition);
@@ -82,5 +74,21 @@ public record PartitionPage(
 
     public boolean isLast() {
         return nextPosition == END_POSITION;
+    }
+
+    static List<Optional<Key>> readLostDocuments(ByteReader reader) {
+        var lostDocuments = new ArrayList<Optional<Key>>();
+        for (int count = reader.readCount(); count > 0; count--) {
+            lostDocuments.add(reader.readBoolean() ? Optional.of(Key.readFrom(reader)) : Optional.empty());
+        }
+        return lostDocuments;
+    }
+
+    static void writeLostDocuments(List<Optional<Key>> lostDocuments, ByteWriter writer) {
+        writer.writeVarLong(lostDocuments.size());
+        for (Optional<Key> lostKey : lostDocuments) {
+            writer.writeBoolean(lostKey.isPresent());
+            lostKey.ifPresent(key -> key.writeTo(writer));
+        }
     }
 }

@@ -8,7 +8,7 @@ import io.twinsite.model.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A document or tombstone as a scan read it. The encoding is part of both the page format and the backup format.
+ * A document or tombstone in the pages and the backup files of release 0.3.0.
  *
  * @param content the flags, the uncompressed body and the user attributes; null for a tombstone
  */

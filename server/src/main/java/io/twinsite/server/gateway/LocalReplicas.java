@@ -99,12 +99,12 @@ public final class LocalReplicas {
     }
 
     /** Like {@link #queryLeader}, for one step of a long scan, whose time counts against the maintenance slice. */
-    public <T> T scanLeader(int partition, Function<PartitionQueries, T> step) {
+    public <T> T scanLeader(int partition, Function<Partition, T> step) {
         Visitor<T> visitor = (shard, _, replica) -> {
             WorkQueue maintenance = shard.getScheduler().getQueue(WorkClass.MAINTENANCE);
             maintenance.beginWork();
             try {
-                return readResident(shard, () -> step.apply(replica.getQueries()));
+                return readResident(shard, () -> step.apply(replica));
             } finally {
                 maintenance.endWork();
             }

@@ -1,52 +1,39 @@
 package io.twinsite.server.scan;
 
-import io.twinsite.model.Document;
-import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.KeyPrefix;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.PartitionQueries;
-import io.twinsite.partition.api.ScanPage;
 import io.twinsite.protocol.http.ProblemCode;
-import io.twinsite.protocol.scan.PartitionPage;
-import io.twinsite.protocol.scan.ScanKey;
-import io.twinsite.protocol.scan.ScannedDocument;
-import io.twinsite.server.collection.CollectionManifest;
+import io.twinsite.protocol.scan.RecordQuery;
 import io.twinsite.server.gateway.Deadline;
 import io.twinsite.server.gateway.DocumentGateway;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.storage.ScanOrder;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Builds one {@link PartitionPage} at the leader. The shard reads short steps; the calling thread encodes them. */
+/** Builds one page at the leader, in short steps on its shard, and checks that they all belong to one history. */
 final class PageScanner {
-    private static final int DOCUMENTS_PER_STEP = 128;
-    private static final int TARGET_PAGE_BYTES = 1 << 20;
-    private static final int DOCUMENT_OVERHEAD_BYTES = 128;
+    static final int TARGET_PAGE_BYTES = 1 << 20;
+
     private static final Duration MAX_PAGE_DURATION = Duration.ofSeconds(2);
 
     private final LocalReplicas replicas;
     private final DocumentGateway gateway;
     private final String cursorPrefix;
     private final Query query;
-    private final List<ScannedDocument> documents = new ArrayList<>();
-    private final List<Optional<Key>> lostDocuments = new ArrayList<>();
-    private long digest;
-    private long pageBytes;
-    private int scannedCount;
+    private final PageEncoder encoder;
 
     /**
      * The parameters of one page.
      *
      * @param barrierKey any key of {@code partition}
      * @param cursorPrefix identifies the cluster, site and partition that issued {@code cursor}
-     * @param limit the number of scanned documents after which the page ends
+     * @param limit the number of scanned documents after which a page of release 0.3.0 ends
+     * @param recordQuery the encoded {@link RecordQuery}, or null for a page of release 0.3.0
      */
     record Query(
             int partition,
@@ -54,18 +41,23 @@ final class PageScanner {
             String cursorPrefix,
             ChangeCursor cursor,
             @Nullable KeyPrefix keyPrefix,
-            int limit) {}
+            int limit,
+            byte @Nullable [] recordQuery) {}
 
     /** {@code page} is null if the cursor has expired. */
     record Result(byte @Nullable [] page) {}
 
-    private record Step(ScanPage page, boolean isExpired, boolean hasLostHistory) {}
+    private record Step(long nextPosition, boolean isExpired, boolean hasLostHistory) {}
 
     PageScanner(LocalReplicas replicas, DocumentGateway gateway, String cursorPrefix, Query query) {
         this.replicas = replicas;
         this.gateway = gateway;
         this.cursorPrefix = cursorPrefix;
         this.query = query;
+        byte[] recordQuery = query.recordQuery();
+        this.encoder = recordQuery == null
+                ? new ReleasedPageEncoder(query)
+                : new RecordPageEncoder(query.partition(), query.keyPrefix(), RecordQuery.fromBytes(recordQuery));
     }
 
     Result scanPage() {
@@ -87,34 +79,22 @@ final class PageScanner {
         }
         long position = cursor.isScanning() ? HexFormat.fromHexDigitsToLong(cursor.scanPosition()) : ScanOrder.START;
         var deadline = Deadline.fromNow(MAX_PAGE_DURATION);
+        boolean hasRoom;
         do {
             Step step = readStep(position, startCursor);
             if (step.isExpired()) {
                 return new Result(null);
             }
-            if (startSequence == 0) {
-                // The partition was empty when the scan started, and a cursor cannot express such a scan.
-                position = ScanOrder.END;
-            } else {
-                addDocuments(step.page());
-                position = step.page().nextPosition();
-            }
-        } while (position != ScanOrder.END
-                && pageBytes < TARGET_PAGE_BYTES
-                && scannedCount < query.limit()
-                && !deadline.hasExpired());
+            // If the partition was empty when the scan started, a cursor cannot express the scan.
+            position = startSequence == 0 ? ScanOrder.END : step.nextPosition();
+            hasRoom = startSequence > 0 && encoder.finishStep(position);
+        } while (position != ScanOrder.END && hasRoom && !deadline.hasExpired());
         ChangeCursor nextCursor = position == ScanOrder.END
                 ? ChangeCursor.ofSequence(startSequence)
                 : new ChangeCursor(
                         cursor.sequence(), startSequence, HexFormat.of().toHexDigits((int) position));
-        return new Result(new PartitionPage(
-                        documents,
-                        lostDocuments,
-                        digest,
-                        startSequence,
-                        position,
-                        cursorPrefix + nextCursor.withStreamId(startCursor.streamId()))
-                .toBytes());
+        return new Result(encoder.encodePage(
+                startSequence, position, cursorPrefix + nextCursor.withStreamId(startCursor.streamId())));
     }
 
     private ChangeCursor stampCursor(ChangeCursor cursor) {
@@ -122,13 +102,13 @@ final class PageScanner {
     }
 
     private Step readStep(long position, ChangeCursor startCursor) {
-        int limit = Math.min(DOCUMENTS_PER_STEP, query.limit());
-        Step step = replicas.scanLeader(
-                query.partition(),
-                queries -> new Step(
-                        queries.scanDocuments(position, limit, this::isSelected),
-                        !startCursor.equals(queries.stampCursor(startCursor)),
-                        queries.getStatus().recoveryState().hasLostHistory()));
+        Step step = replicas.scanLeader(query.partition(), replica -> {
+            PartitionQueries queries = replica.getQueries();
+            return new Step(
+                    encoder.readStep(replica, position),
+                    !startCursor.equals(queries.stampCursor(startCursor)),
+                    queries.getStatus().recoveryState().hasLostHistory());
+        });
         if (step.hasLostHistory()) {
             throw new ApiException(
                     ProblemCode.UNAVAILABLE,
@@ -136,42 +116,5 @@ final class PageScanner {
                             + query.partition());
         }
         return step;
-    }
-
-    private boolean isSelected(Document document) {
-        return document.metadata().changeSequence() > query.cursor().sequence()
-                && !isManifest(document.key())
-                && ScanKey.hasPrefix(document.key(), query.keyPrefix());
-    }
-
-    /** A backup lists the collections instead, so that a restore can only add to them. */
-    private static boolean isManifest(Key key) {
-        return key.getCollection().equals(CollectionManifest.SYSTEM_COLLECTION);
-    }
-
-    private void addDocuments(ScanPage page) {
-        scannedCount += page.documents().size() + page.lostRecords().size();
-        for (Document document : page.documents()) {
-            if (isManifest(document.key())) {
-                continue;
-            }
-            DocumentMetadata metadata = document.metadata();
-            var scanned = new ScannedDocument(
-                    new ScanKey(ScanOrder.getPosition(document.key()), document.key()),
-                    metadata.version(),
-                    metadata.cas(),
-                    metadata.changeSequence(),
-                    metadata.deleted() ? null : document.content());
-            digest += scanned.computeDigest();
-            if (isSelected(document)) {
-                documents.add(scanned);
-                pageBytes += DOCUMENT_OVERHEAD_BYTES + document.content().getSizeBytes();
-            }
-        }
-        page.lostRecords().stream()
-                .map(lost -> Optional.ofNullable(lost.key()))
-                .filter(key ->
-                        key.isEmpty() || (!isManifest(key.get()) && ScanKey.hasPrefix(key.get(), query.keyPrefix())))
-                .forEach(lostDocuments::add);
     }
 }

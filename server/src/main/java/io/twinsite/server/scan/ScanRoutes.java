@@ -4,9 +4,11 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
+import io.twinsite.model.MalformedDataException;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.protocol.scan.RecordQuery;
 import io.twinsite.server.gateway.DocumentGateway;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
@@ -22,8 +24,9 @@ import io.twinsite.server.security.Permission;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The endpoint that returns one page of a partition's documents. */
+/** The endpoints that return one page of a partition's documents. */
 public final class ScanRoutes {
     private static final int MAX_SCANNED_COUNT = 100_000;
     private static final LeaderRouter.Policy POLICY =
@@ -52,18 +55,37 @@ public final class ScanRoutes {
     }
 
     public List<Route> getRoutes() {
-        return List.of(new Route(
-                HttpMethod.GET,
-                ApiPaths.PARTITION_SCAN,
-                Permission.READ,
-                this::scanPartition,
-                "cursor",
-                Parameters.COLLECTION,
-                "key_prefix",
-                "limit"));
+        return List.of(
+                new Route(
+                        HttpMethod.GET,
+                        ApiPaths.PARTITION_SCAN,
+                        Permission.READ,
+                        request -> scanPartition(request, null),
+                        "cursor",
+                        Parameters.COLLECTION,
+                        "key_prefix",
+                        "limit"),
+                new Route(
+                                HttpMethod.POST,
+                                ApiPaths.PARTITION_RECORDS,
+                                Permission.READ,
+                                this::scanRecords,
+                                "cursor",
+                                Parameters.COLLECTION,
+                                "key_prefix")
+                        .withMaxBodyBytes(RecordQuery.MAX_BYTES));
     }
 
-    private ApiResponse scanPartition(ApiRequest request) {
+    private ApiResponse scanRecords(ApiRequest request) {
+        try {
+            var _ = RecordQuery.fromBytes(request.body());
+        } catch (MalformedDataException e) {
+            throw ApiException.ofInvalidRequest("body is not a record query: " + e.getMessage());
+        }
+        return scanPartition(request, request.body());
+    }
+
+    private ApiResponse scanPartition(ApiRequest request, byte @Nullable [] recordQuery) {
         Parameters parameters = request.parameters();
         int partition = parameters.getValue("partition", Integer::parseInt);
         if (partition < 0 || partition >= partitionCount) {
@@ -78,20 +100,28 @@ public final class ScanRoutes {
                 cursor.substring(0, prefixLength),
                 Parameters.parseValue("cursor", cursor.substring(prefixLength), ChangeCursor::parse),
                 parameters.findKeyPrefix().orElse(null),
-                parameters.getPositiveInt("limit", MAX_SCANNED_COUNT, MAX_SCANNED_COUNT));
-        byte[] page;
-        try (var reservation = budget.openReservation(ReadBudget.DEFAULT_TIMEOUT)) {
+                parameters.getPositiveInt("limit", MAX_SCANNED_COUNT, MAX_SCANNED_COUNT),
+                recordQuery);
+        ReadBudget.Reservation reservation = budget.openReservation(ReadBudget.DEFAULT_TIMEOUT);
+        try {
             reservation.growTo(MAX_PAGE_BYTES);
-            page = router.callLeader(router.getLocalSite(), query.barrierKey(), procedure, query, POLICY)
+            byte[] page = router.callLeader(router.getLocalSite(), query.barrierKey(), procedure, query, POLICY)
                     .page();
+            if (page == null) {
+                throw new ApiException(
+                        ProblemCode.CURSOR_EXPIRED,
+                        "the cursor is from another partition, site or cluster, or precedes a recovery: cursor="
+                                + cursor,
+                        List.of(partition));
+            }
+            // The connection's budget never refuses the response to a POST.
+            reservation.shrinkTo(recordQuery == null ? 0 : page.length);
+            return ApiResponse.ofBytes(HttpHeaderValues.APPLICATION_OCTET_STREAM, page)
+                    .withOnWritten(reservation::close);
+        } catch (RuntimeException e) {
+            reservation.close();
+            throw e;
         }
-        if (page == null) {
-            throw new ApiException(
-                    ProblemCode.CURSOR_EXPIRED,
-                    "the cursor is from another partition, site or cluster, or precedes a recovery: cursor=" + cursor,
-                    List.of(partition));
-        }
-        return ApiResponse.ofBytes(HttpHeaderValues.APPLICATION_OCTET_STREAM, page);
     }
 
     private Key findKeyInPartition(int partition) {

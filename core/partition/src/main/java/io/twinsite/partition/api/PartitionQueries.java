@@ -4,6 +4,8 @@ import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
+import io.twinsite.partition.compression.BodyDecoder;
+import io.twinsite.storage.RecordVisitor;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,12 @@ public interface PartitionQueries {
 
     /** Like {@link #scanDocuments(long, int)}, but a document that fails {@code needsContent} has empty content. */
     ScanPage scanDocuments(long position, int limit, Predicate<Document> needsContent);
+
+    /** See {@link io.twinsite.storage.DocumentTable#visitRecords}. Throws at a lost document, unlike {@link #scanDocuments}. */
+    long visitRecords(long position, RecordVisitor visitor);
+
+    /** Returns the decoder of this replica's stored bodies. */
+    BodyDecoder getBodyDecoder();
 
     PartitionStatus getStatus();
 

@@ -2,22 +2,17 @@ package io.twinsite.partition.compression;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
+import io.twinsite.model.BodyDecompressor;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
-import io.twinsite.model.Limits;
-import io.twinsite.model.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One thread's zstd contexts. A compressed body is the dictionary's ID, the raw length as a varint, and a zstd frame
- * without its optional header fields.
- */
+/** One thread's zstd contexts, for the format of {@link BodyDecompressor}. */
 public final class BodyCompressor implements AutoCloseable {
     /** The value of {@link Content#encoding} for this format. */
-    public static final int ENCODING = 1;
+    public static final int ENCODING = BodyDecompressor.ENCODING;
 
     static final int ZSTD_LEVEL = 1;
 
@@ -32,7 +27,7 @@ public final class BodyCompressor implements AutoCloseable {
             .setMagicless(true)
             .setDictID(false)
             .setContentSize(false);
-    private final ZstdDecompressCtx decompressContext = new ZstdDecompressCtx().setMagicless(true);
+    private final BodyDecompressor decompressor = new BodyDecompressor();
     private final ByteWriter output = new ByteWriter(2 * Long.BYTES + (int) Zstd.compressBound(MAX_BODY_BYTES));
     private @Nullable BodyDictionary loadedDictionary;
 
@@ -51,8 +46,7 @@ public final class BodyCompressor implements AutoCloseable {
     }
 
     public static long readDictionaryId(ContentView compressed) {
-        return new ByteReader(compressed.getBodyBuffer(), compressed.getBodyOffset(), compressed.getBodyBytes())
-                .readLong();
+        return BodyDecompressor.readDictionaryId(compressed);
     }
 
     /** Returns the array that {@link #compressBody} writes to, from its start. */
@@ -84,27 +78,15 @@ public final class BodyCompressor implements AutoCloseable {
 
     /** Makes {@code content} view its raw body, which is valid until the next call if {@code mayReuseBuffer}. */
     void decompressBody(ContentView content, BodyDictionary dictionary, boolean mayReuseBuffer) {
-        var reader = new ByteReader(content.getBodyBuffer(), content.getBodyOffset(), content.getBodyBytes());
-        reader.skipBytes(Long.BYTES);
-        int bodyBytes = reader.readVarInt();
-        if (bodyBytes > Limits.MAX_BODY_BYTES) {
-            throw new MalformedDataException("compressed body is too large: body_bytes=%d, limit=%d"
-                    .formatted(bodyBytes, Limits.MAX_BODY_BYTES));
-        }
-        byte[] body = mayReuseBuffer && bodyBytes <= MAX_BODY_BYTES ? output.getBuffer() : new byte[bodyBytes];
-        decompressContext.loadDict(dictionary.getDecompressionTables());
-        int actualBytes = decompressContext.decompressByteArray(
-                body, 0, bodyBytes, reader.getBuffer(), reader.getPosition(), reader.getRemainingBytes());
-        if (actualBytes != bodyBytes) {
-            throw new MalformedDataException("compressed body has the wrong length: body_bytes=%d, expected=%d"
-                    .formatted(actualBytes, bodyBytes));
-        }
-        content.replaceBody(Content.RAW, body, 0, bodyBytes);
+        decompressor.decompressBody(
+                content,
+                dictionary.getDecompressionTables(),
+                mayReuseBuffer ? output.getBuffer() : Content.EMPTY.body());
     }
 
     @Override
     public void close() {
         compressContext.close();
-        decompressContext.close();
+        decompressor.close();
     }
 }

@@ -1,10 +1,11 @@
 package io.twinsite.partition.compression;
 
+import io.twinsite.model.BodyDecompressor;
 import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
-import io.twinsite.model.MalformedDataException;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.RecordTable;
+import org.jspecify.annotations.Nullable;
 
 /** Restores the client's bytes from one replica's stored content. */
 public final class BodyDecoder {
@@ -19,7 +20,7 @@ public final class BodyDecoder {
     }
 
     public Content decodeContent(Content content) {
-        if (!isCompressed(content.encoding())) {
+        if (!BodyDecompressor.isCompressed(content.encoding())) {
             return content;
         }
 
@@ -30,17 +31,10 @@ public final class BodyDecoder {
 
     /** Makes {@code content} view its raw body, which is valid until the shard compresses or decodes another. */
     public void decodeView(ContentView content) {
-        if (isCompressed(content.getEncoding())) {
+        if (BodyDecompressor.isCompressed(content.getEncoding())) {
             var dictionary = loadDictionary(BodyCompressor.readDictionaryId(content));
             compressor.decompressBody(content, dictionary, /* mayReuseBuffer= */ true);
         }
-    }
-
-    private static boolean isCompressed(int encoding) {
-        if (encoding != Content.RAW && encoding != BodyCompressor.ENCODING) {
-            throw new MalformedDataException("unknown body encoding: encoding=" + encoding);
-        }
-        return encoding != Content.RAW;
     }
 
     /** Compares what clients would read. The two sites may store one version in different encodings. */
@@ -53,6 +47,22 @@ public final class BodyDecoder {
         registry.setWallNanos(wallNanos);
         return content.encoding() != Content.RAW
                 && registry.isRetired(loadDictionary(BodyCompressor.readDictionaryId(content.body())));
+    }
+
+    /**
+     * Returns the dictionary that a client needs for {@code content}, or null if that is raw now. No client gets a retired
+     * dictionary, which may hold values that were deleted long ago (journal/dictionary-secrets.md).
+     */
+    public @Nullable BodyDictionary prepareForClient(ContentView content) {
+        if (!BodyDecompressor.isCompressed(content.getEncoding())) {
+            return null;
+        }
+        var dictionary = loadDictionary(BodyCompressor.readDictionaryId(content));
+        if (!registry.isRetired(dictionary)) {
+            return dictionary;
+        }
+        decodeView(content);
+        return null;
     }
 
     public BodyDictionary loadDictionary(long id) {

@@ -1,10 +1,9 @@
 package io.twinsite.partition.compression;
 
 import com.github.luben.zstd.ZstdDictDecompress;
+import io.twinsite.model.BodyDecompressor;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
 
@@ -34,12 +33,7 @@ public final class BodyDictionary implements AutoCloseable {
     }
 
     public static long computeId(byte[] bytes) {
-        try {
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes))
-                    .getLong();
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("every Java runtime must provide SHA-256", exception);
-        }
+        return BodyDecompressor.computeDictionaryId(bytes);
     }
 
     /** Records in the {@code bytes} of a new dictionary when its first sample was taken. */
@@ -63,7 +57,7 @@ public final class BodyDictionary implements AutoCloseable {
         return bytes;
     }
 
-    ZstdDictDecompress getDecompressionTables() {
+    public ZstdDictDecompress getDecompressionTables() {
         return decompressionTables;
     }
 

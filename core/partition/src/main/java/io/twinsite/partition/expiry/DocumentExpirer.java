@@ -61,7 +61,7 @@ public record DocumentExpirer(LeaderState state, DocumentWriter documents) {
     }
 
     /** Returns the time by which a request finds a document expired. */
-    private long getTimeMillis() {
+    public long getTimeMillis() {
         var siteTime = state.getContext().getSiteTime();
         // Without the other site's time, a site cannot tell its downtime from a wrong clock.
         return siteTime.isConfirmed() || siteTime.getPurgeNanos() > 0

@@ -1,6 +1,7 @@
 package io.twinsite.partition.dictionary;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.ConflictRecord;
@@ -264,6 +265,17 @@ class DictionaryCollectorTest {
         east.putDocument(KEY, BODY);
 
         assertThat(readStoredDocument(east).content().encoding()).isEqualTo(Content.RAW);
+    }
+
+    @Test
+    void givesClientNoDictionaryThatExpiresSoon() {
+        var stored = new ContentView().wrap(readStoredDocument(east).content());
+        assertThat(east.getQueries().getBodyDecoder().prepareForClient(stored)).isNotNull();
+
+        advanceBothSites(LIFETIME.minusDays(1));
+
+        assertThat(east.getQueries().getBodyDecoder().prepareForClient(stored)).isNull();
+        assertThat(stored.decodeContent().body()).asString(UTF_8).isEqualTo(BODY);
     }
 
     @Test

@@ -3,7 +3,11 @@ package io.twinsite.storage.logstructured;
 import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.index.IndexEntry;
 import io.twinsite.storage.segment.Location;
+import io.twinsite.storage.segment.ReadPlan;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** Starts the background reads of one shard's documents. Without its content, a document needs only record heads. */
 final class DocumentLoader {
@@ -61,6 +65,16 @@ final class DocumentLoader {
                 new LoadId(entry.metadataLocation(), includesContent),
                 () -> shared.scanPrefetcher()
                         .executePlan(() -> readahead.planWindow(entry.position(), includesContent)));
+    }
+
+    /** Returns the load of exactly {@code entries}, with their content. */
+    CompletableFuture<?> loadEntries(IndexEntry first, Supplier<List<IndexEntry>> entries) {
+        return scope.getOrStartLoad(new LoadId(first.metadataLocation(), /* includesContent= */ true), () -> {
+            long[] locations = entries.get().stream()
+                    .flatMapToLong(entry -> LongStream.of(listReadLocations(entry, /* includesContent= */ true)))
+                    .toArray();
+            return shared.scanPrefetcher().executePlan(() -> new ReadPlan(locations, locations.length));
+        });
     }
 
     private static long getContentLocation(IndexEntry entry, boolean includesContent) {

@@ -5,9 +5,12 @@ import io.twinsite.model.ContentView;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.MetadataView;
 import io.twinsite.model.RecordView;
+import io.twinsite.model.Site;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.DamagedDocumentException;
+import io.twinsite.storage.RecordVisitor;
 import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.index.IndexEntry;
 import io.twinsite.storage.segment.Location;
@@ -118,14 +121,41 @@ final class DocumentReader {
         }
     }
 
-    // A stale record of a recycled file has valid checksums, but another key.
+    /** Passes the entry's document to {@code visitor}, through {@code metadata}. */
+    void visitRecord(IndexEntry entry, MetadataView metadata, RecordVisitor visitor) {
+        RecordView head;
+        ContentView content;
+        try {
+            head = viewHeadAt(entry, entry.getVersionLocation());
+            metadata.setVersion(head.getTimestamp(), head.getSite());
+            metadata.setVector(head.getVectorEntry(Site.EAST), head.getVectorEntry(Site.WEST));
+            metadata.setState(head.isDeleted(), head.getCas(), head.getChangeSequence());
+            long location = entry.contentLocation();
+            if (location != entry.getVersionLocation() && !entry.lacksContent()) {
+                head = viewHeadAt(entry, location);
+            }
+            content = entry.lacksContent()
+                    ? head.getContent().clear()
+                    : codec.viewContentOfHead(segments.getSegment(location), location);
+        } catch (CorruptionException exception) {
+            throw reportDamage(entry, null, exception);
+        }
+        visitor.visitRecord(entry.position(), head, metadata, content);
+        content.clear();
+    }
+
     private Key readKeyAt(IndexEntry entry, long location) {
+        return viewHeadAt(entry, location).getKey();
+    }
+
+    // A stale record of a recycled file has valid checksums, but another key.
+    private RecordView viewHeadAt(IndexEntry entry, long location) {
         Segment segment = segments.getSegment(location);
-        Key key = codec.readKey(segment, location);
-        if (computeFingerprint(key) != entry.fingerprint()) {
+        RecordView head = codec.viewStoredHead(segment, location);
+        if (computeFingerprint(head) != entry.fingerprint()) {
             throw segment.reportDamage(Location.getOffset(location));
         }
-        return key;
+        return head;
     }
 
     private DocumentMetadata readCompleteMetadata(Key key, IndexEntry entry) {

@@ -13,6 +13,7 @@ import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.ExpiredKeys;
 import io.twinsite.storage.ReadScope;
 import io.twinsite.storage.RecordScan;
+import io.twinsite.storage.RecordVisitor;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.StoredDocument;
 import io.twinsite.storage.engine.DocumentBackend;
@@ -123,6 +124,7 @@ final class SegmentBackend implements DocumentBackend {
         private final UnflushedBytes unflushedBytes;
         private final DocumentReader reader;
         private final DocumentScanner scanner;
+        private final RecordScanner recordScanner;
         private final EntrySummary summary = new EntrySummary();
 
         /** The key of {@link #summary}, so that a request's questions take one lookup. Null after any write. */
@@ -132,6 +134,7 @@ final class SegmentBackend implements DocumentBackend {
             this.partition = partition;
             this.unflushedBytes = unflushedBytes;
             this.reader = new DocumentReader(partition, shared, codec);
+            this.recordScanner = new RecordScanner(shared.indexes().get(partition), reader, loader, shared.segments());
             this.scanner = new DocumentScanner(shared.indexes().get(partition), reader, loader, shared.segments());
         }
 
@@ -266,6 +269,12 @@ final class SegmentBackend implements DocumentBackend {
         public DocumentPage scanDocuments(long position, int maxCount, int maxBytes) {
             updateQueue.applyQueuedEntries();
             return scanner.scanPage(position, maxCount, maxBytes, true);
+        }
+
+        @Override
+        public long visitRecords(long position, RecordVisitor visitor) {
+            updateQueue.applyQueuedEntries();
+            return recordScanner.visitRecords(position, visitor);
         }
 
         @Override

@@ -12,6 +12,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.RecordFormat;
 import io.twinsite.model.RecordView;
 import io.twinsite.model.RecordWriter;
+import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.ScanOrder;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -89,6 +90,14 @@ public final class RecordCodec {
     public ContentView viewContent(Segment segment, long location, Key key) {
         ContentView content = readHeadOfKey(segment, location, key).getContent();
         content.replaceBody(content.getEncoding(), copyBody(segment, location, viewedBody), 0, bodyBytes);
+        return content;
+    }
+
+    /** Like {@link #viewContent}, for a record of any size, whose head the last call must have viewed. */
+    public ContentView viewContentOfHead(Segment segment, long location) {
+        ContentView content = headView.getContent();
+        byte[] target = bodyBytes <= viewedBody.length ? viewedBody : new byte[bodyBytes];
+        content.replaceBody(content.getEncoding(), copyBody(segment, location, target), 0, bodyBytes);
         return content;
     }
 

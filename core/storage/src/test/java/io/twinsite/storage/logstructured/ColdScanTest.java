@@ -6,24 +6,32 @@ import static io.twinsite.storage.logstructured.SimulatedEngine.OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinsite.model.Content;
+import io.twinsite.model.ContentView;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
+import io.twinsite.model.Metadata;
+import io.twinsite.model.RecordView;
 import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.ReadScope;
+import io.twinsite.storage.RecordVisitor;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.disk.DiskClass;
 import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.memory.EngineDisks;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColdScanTest {
     private static final int SEGMENT_BYTES = 2 << 20;
@@ -85,6 +93,34 @@ class ColdScanTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 50})
+    void visitorReadsOnlyDocumentsThatItCannotSkip(int stride) {
+        engine.runFor(ReadScope.LOAD_RETENTION.multipliedBy(2));
+        engine.getEnvironment().evictPages();
+        var reads = engine.getEnvironment().getBackgroundReads();
+        long initialBytes = reads.getSum();
+        var visitor = new SamplingVisitor(stride);
+
+        var loads = new PendingLoads();
+        for (long position = ScanOrder.START; position != ScanOrder.END; engine.runFor(Duration.ofMillis(10))) {
+            long startPosition = position;
+            Long nextPosition = loads.tryRead(
+                    engine.getEngine().getShard(0),
+                    () -> engine.getPartition(0).getDocuments().visitRecords(startPosition, visitor));
+            position = nextPosition == null ? position : nextPosition;
+        }
+
+        assertThat(visitor.contents)
+                .isEqualTo(EXPECTED.stream()
+                        .filter(document -> ScanOrder.getPosition(document.key()) % stride == 0)
+                        .map(Document::content)
+                        .toList());
+        assertThat(visitor.contents.size() + visitor.skippedCount).isEqualTo(EXPECTED.size());
+        assertThat(engine.getEnvironment().takeBlockingReads()).isEmpty();
+        assertThat(reads.getSum() - initialBytes).isBetween(1L, 10L * BODY_BYTES * visitor.contents.size());
+    }
+
     @Test
     void endsScanWhilePagesAreEvictedAfterEachUse() {
         engine.runFor(Duration.ofSeconds(1));
@@ -131,5 +167,46 @@ class ColdScanTest {
             engine.runFor(Duration.ofMillis(10));
         }
         throw new AssertionError("the page does not load: position=" + position);
+    }
+
+    /** Needs the documents whose position is a multiple of {@code stride}. */
+    private static final class SamplingVisitor implements RecordVisitor {
+        final List<Content> contents = new ArrayList<>();
+        private final int stride;
+        int skippedCount;
+
+        SamplingVisitor(int stride) {
+            this.stride = stride;
+        }
+
+        @Override
+        public boolean endsBefore(long position) {
+            return false;
+        }
+
+        @Override
+        public boolean isIncremental() {
+            return stride > 1;
+        }
+
+        @Override
+        public boolean canSkipDocument(long position, Metadata cached, long expiryMillis) {
+            return position % stride != 0;
+        }
+
+        @Override
+        public void skipDocument(long position, Metadata cached) {
+            skippedCount++;
+        }
+
+        @Override
+        public void visitRecord(long position, RecordView head, Metadata metadata, ContentView content) {
+            contents.add(content.decodeContent());
+        }
+
+        @Override
+        public void visitDocument(Document document) {
+            contents.add(document.content());
+        }
     }
 }
