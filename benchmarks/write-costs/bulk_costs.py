@@ -47,8 +47,10 @@ def parse_options() -> Namespace:
 
 
 def generate_documents(options: Namespace, file: Path, document_count: int, key_prefix: str) -> Path:
-    java = [f"{os.environ['JAVA_HOME']}/bin/java", "-cp", f"{CHECKOUT}/distribution/target/lib/*", GENERATOR_SOURCE]
-    subprocess.run([*java, file, str(document_count), str(options.body_bytes), key_prefix], check=True)
+    java = [f"{os.environ['JAVA_HOME']}/bin/java", "-cp", f"{CHECKOUT}/distribution/target/lib/*"]
+    subprocess.run(
+        [*java, GENERATOR_SOURCE, file, str(document_count), str(options.body_bytes), key_prefix], check=True
+    )
     return file
 
 
