@@ -43,7 +43,11 @@ public final class LatencyHistogram {
     }
 
     public double getSumSeconds() {
-        return values.getOpaque(SUM_INDEX) / NANOS_PER_SECOND;
+        return getSumNanos() / NANOS_PER_SECOND;
+    }
+
+    public long getSumNanos() {
+        return values.getOpaque(SUM_INDEX);
     }
 
     private void addValue(int index, long increase) {

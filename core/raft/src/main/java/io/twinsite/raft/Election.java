@@ -84,7 +84,7 @@ final class Election {
             schedulePreVote();
         } else if (successorId == shard.nodeId && canCampaign()) {
             if (replica.getMemberships().getLatest().preferredLeader() == shard.nodeId) {
-                shard.returnPacer.recordReceivedReturn(shard.getNowMillis());
+                shard.loadPolicy.recordReceivedReturn(shard.getNowMillis());
             }
             startVote();
         } else {

@@ -2,16 +2,21 @@ package io.twinsite.raft;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands leadership to another voter: on request, to the preferred leader, or away from a node that is not eligible. The
+ * Hands leadership to another voter: on request, to the preferred leader, or away from a node that is not eligible or is overloaded. The
  * leader first drains its log, so that no proposal has an ambiguous outcome.
  */
 final class LeadershipTransfer {
     /** Spreads the transfers to a returning node over time. */
     static final int MAX_STARTS_PER_TICK = 4;
+
+    // While a shard serves clients, it starts one return to a peer in this many turns, or in this time if that is less.
+    private static final int MAX_RETURN_INTERVAL_MILLIS = 100;
+    private static final int TURNS_PER_RETURN = 250;
 
     private final Replica replica;
     private final RaftContext shard;
@@ -62,6 +67,16 @@ final class LeadershipTransfer {
         }
     }
 
+    /** Returns whether it has started to move this group, which has {@code loadFraction} of an overloaded shard's load. */
+    boolean startShedding(double loadFraction) {
+        if (isActive()) {
+            return false;
+        }
+        startTransferToAny(
+                peer -> peer.hasSettled() && shard.loadPolicy.canShedTo(peer.getLoad(replica.groupId), loadFraction));
+        return isActive();
+    }
+
     /** Returns the target once it has the whole log and nothing is outstanding, and 0 before. */
     int getReadySuccessorId(boolean areReadsComplete) {
         long lastIndex = replica.log.getLastIndex();
@@ -84,7 +99,11 @@ final class LeadershipTransfer {
         }
         for (FollowerProgress voter : followers.getVoters()) {
             if (isBetterLeader(voter.peer)) {
-                startTransferToBetterLeader();
+                if (shard.isLeadershipEligible()) {
+                    startReturn(voter.peer);
+                } else {
+                    startTransferToAny(this::isBetterLeader);
+                }
                 return true;
             }
         }
@@ -99,9 +118,10 @@ final class LeadershipTransfer {
                 && replica.log.getDurableIndex() < lastIndex;
     }
 
-    /** An ineligible leader keeps draining while entries commit: a large entry takes one round trip per fragment. */
+    /** An ineligible or overloaded leader keeps draining while entries commit: a large entry takes one round trip per fragment. */
     private boolean tryExtendDeadline() {
-        if (!shard.isLeadershipEligible() && replica.getCommitIndex() > observedCommitIndex) {
+        if ((!shard.isLeadershipEligible() || shard.loadPolicy.isSaturated())
+                && replica.getCommitIndex() > observedCommitIndex) {
             observedCommitIndex = replica.getCommitIndex();
             deadlineMillis =
                     Math.min(maxDeadlineMillis, shard.getNowMillis() + shard.settings.getRetryIntervalMillis());
@@ -109,15 +129,21 @@ final class LeadershipTransfer {
         return shard.getNowMillis() < deadlineMillis;
     }
 
-    private void startTransferToBetterLeader() {
-        if (!shard.isLeadershipEligible()) {
-            startTransferToAny(this::isBetterLeader);
-        } else if (shard.returnPacer.canStartReturn(shard.getNowMillis())) {
-            // Leadership stays away from a node that flaps or has just booted.
-            startTransferToAny(peer -> isBetterLeader(peer) && peer.hasSettled());
-            if (isActive()) {
-                shard.returnPacer.recordStartedReturn(shard.getNowMillis());
-            }
+    private void startReturn(Peer preferredLeader) {
+        // Leadership stays away from a node that flaps or has just booted.
+        if (shard.getNowMillis() < preferredLeader.nextReturnMillis || !preferredLeader.hasSettled()) {
+            return;
+        }
+        boolean isAccepted = shard.loadPolicy.canReturnTo(preferredLeader.getLoad(replica.groupId));
+        if (isAccepted) {
+            startTransferToAny(preferredLeader::equals);
+        }
+        // The interval after a refusal keeps many leaders from starting together when the peer accepts again.
+        if ((isActive() || !isAccepted) && shard.scheduler.isServingClients()) {
+            long intervalMillis =
+                    TimeUnit.NANOSECONDS.toMillis(TURNS_PER_RETURN * shard.scheduler.getAverageTurnNanos());
+            preferredLeader.nextReturnMillis =
+                    shard.getNowMillis() + Math.min(intervalMillis, MAX_RETURN_INTERVAL_MILLIS);
         }
     }
 

@@ -8,6 +8,7 @@ import io.twinsite.model.ShardId;
 import io.twinsite.raft.flow.ApplyQueue;
 import io.twinsite.raft.flow.GroupQueue;
 import io.twinsite.raft.link.FrameHeader;
+import io.twinsite.raft.link.ShardLoad;
 import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MultiRaft {
     private final RaftContext shard;
+    private final LoadShedder shedder;
     private final @Nullable RaftGroup[] groupsById;
     private final List<RaftGroup> groups = new ArrayList<>();
 
@@ -69,6 +71,7 @@ public final class MultiRaft {
                 host,
                 this::onPeerEvent,
                 groupId -> openGroup(groupId).resumeReading());
+        shedder = new LoadShedder(shard);
     }
 
     /** Opens every group in the log store, whose contents must be durable. Call once, before any other method. */
@@ -152,6 +155,7 @@ public final class MultiRaft {
     public void tick() {
         shard.advanceTime();
         shard.peers.tick(this::sharesGroupWith);
+        updateLoad();
         if (wasLeadershipEligible != shard.isLeadershipEligible()) {
             wasLeadershipEligible = !wasLeadershipEligible;
             groups.forEach(RaftGroup::markDirty);
@@ -251,6 +255,15 @@ public final class MultiRaft {
         return shard.repairCount;
     }
 
+    /** Returns the number of transfers that overload has started. */
+    public long getSheddingCount() {
+        return shedder.getTransferCount();
+    }
+
+    public ShardLoad getLoad() {
+        return shard.getLoad();
+    }
+
     /** While false, this shard hands over its leaderships and leads only groups that no other replica can lead. */
     public void setLeadershipEligible(boolean isEligible) {
         shard.setEligibleByHost(isEligible);
@@ -321,6 +334,18 @@ public final class MultiRaft {
     /** Returns the last index that the local log of an open group has synced. */
     public long getDurableIndex(int groupId) {
         return Objects.requireNonNull(findGroup(groupId)).replica.log.getDurableIndex();
+    }
+
+    private void updateLoad() {
+        shard.loadPolicy.updateAcceptance(shard.getNowMillis());
+        if (shard.loadMeter.recordTick(shard.getMonotonicNanos())) {
+            int preferredCount = 0;
+            for (RaftGroup group : groups) {
+                preferredCount += group.replica.getMemberships().getLatest().preferredLeader() == shard.nodeId ? 1 : 0;
+            }
+            shard.loadPolicy.recordSample(shard.getNowMillis(), preferredCount, shard.peers.hasLoadedPeer());
+            shedder.shedLoad(groups);
+        }
     }
 
     private void sendSpareEntries() {

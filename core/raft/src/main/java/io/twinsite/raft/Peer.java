@@ -6,6 +6,7 @@ import io.twinsite.raft.flow.PeerWindow;
 import io.twinsite.raft.flow.ReplicaLatency;
 import io.twinsite.raft.link.FrameHeader;
 import io.twinsite.raft.link.ShardLink;
+import io.twinsite.raft.link.ShardLoad;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,6 +44,9 @@ final class Peer {
 
     final CatchUpSweep catchUpSweep;
     final ReplicaLatency latency = new ReplicaLatency();
+
+    /** The time before which no leadership starts its return to this peer. */
+    long nextReturnMillis;
 
     private final RaftContext shard;
     private final Listener listener;
@@ -83,6 +87,16 @@ final class Peer {
 
     boolean canLead() {
         return isReachable && isLeadershipEligible;
+    }
+
+    /** Returns the load of the peer's shard that holds {@code groupId}. */
+    ShardLoad getLoad(int groupId) {
+        return allLinks.get(groupId % shardCount).getLoad();
+    }
+
+    boolean isExecutingOperations() {
+        return isReachable
+                && Arrays.stream(links).anyMatch(link -> link.getLoad().operationsPerSecond() > 0);
     }
 
     /** Combines the links' nonces, and so changes whenever a link starts to address another process. */

@@ -57,6 +57,10 @@ final class PeerTable {
         }
     }
 
+    boolean hasLoadedPeer() {
+        return peers.stream().anyMatch(Peer::isExecutingOperations);
+    }
+
     void answerUrgentFrames() {
         for (Peer peer : peers) {
             peer.answerUrgentFrames();

@@ -8,8 +8,10 @@ import io.twinsite.raft.flow.ApplyQueue;
 import io.twinsite.raft.flow.Budget;
 import io.twinsite.raft.flow.GroupDeadlines;
 import io.twinsite.raft.flow.GroupQueue;
-import io.twinsite.raft.flow.ReturnPacer;
+import io.twinsite.raft.flow.LoadMeter;
+import io.twinsite.raft.flow.LoadPolicy;
 import io.twinsite.raft.link.LinkHost;
+import io.twinsite.raft.link.ShardLoad;
 import io.twinsite.scheduler.RoundSchedule;
 import io.twinsite.scheduler.ShardScheduler;
 import java.util.function.IntConsumer;
@@ -52,7 +54,8 @@ final class RaftContext implements LinkHost {
     final Budget snapshotImports;
     final Budget automaticTransfers = new Budget(LeadershipTransfer.MAX_STARTS_PER_TICK);
 
-    final ReturnPacer returnPacer;
+    final LoadMeter loadMeter;
+    final LoadPolicy loadPolicy;
     final ShardScheduler scheduler;
     final RoundSchedule rounds;
 
@@ -92,7 +95,8 @@ final class RaftContext implements LinkHost {
         this.scheduler = scheduler;
         this.rounds = scheduler.getRounds();
         this.readResumer = readResumer;
-        this.returnPacer = new ReturnPacer(scheduler);
+        this.loadMeter = new LoadMeter(scheduler, host::getTotalQueuedNanos, clock.getMonotonicNanos());
+        this.loadPolicy = new LoadPolicy(loadMeter);
         this.random = random;
         this.logStore = logStore;
         this.transport = transport;
@@ -170,10 +174,15 @@ final class RaftContext implements LinkHost {
         return isEligibleByHost && !isDiskStalled();
     }
 
-    /** A shard that is replaying its log or declining returns keeps its leaderships, but takes more only if no other replica can. */
+    /** A shard that is replaying its log keeps its leaderships, but takes more only if no other replica can. */
     @Override
     public boolean acceptsLeadership() {
-        return isLeadershipEligible() && nowMillis >= replayEndMillis && !returnPacer.isDeclining(nowMillis);
+        return isLeadershipEligible() && nowMillis >= replayEndMillis;
+    }
+
+    @Override
+    public ShardLoad getLoad() {
+        return loadPolicy.getLoad();
     }
 
     /** Notes that a group has more to replay, and tries again in the next tick. */

@@ -62,6 +62,16 @@ public interface RaftHost {
         return true;
     }
 
+    /** Returns a counter that rises with every operation of a group that this replica leads. */
+    default long getOperationCount(int groupId) {
+        return 0;
+    }
+
+    /** Returns the sum of the times for which requests have waited for admission. */
+    default long getTotalQueuedNanos() {
+        return 0;
+    }
+
     /** Returns the last known shard count of another node. */
     default int getShardCount(int nodeId) {
         return 1;

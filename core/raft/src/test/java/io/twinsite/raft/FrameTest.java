@@ -24,6 +24,7 @@ import io.twinsite.raft.Message.SnapshotProgress;
 import io.twinsite.raft.Message.VoteGranted;
 import io.twinsite.raft.Message.VoteRequest;
 import io.twinsite.raft.link.FrameHeader;
+import io.twinsite.raft.link.ShardLoad;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -77,7 +78,7 @@ class FrameTest {
             new Message.TermStarts(List.of(new LogPosition(3, 9), new LogPosition(1, 2))),
             new SnapshotAborted(14));
     private static final Frame FRAME = new Frame(
-            new FrameHeader(1, 2, 3, 4, true, false, 0, true),
+            new FrameHeader(1, 2, 3, 4, true, new ShardLoad(5, 60_000, true), false, 0, true),
             MESSAGES.stream()
                     .map(message -> new Envelope(1_023, HISTORY_ID, TERM, message))
                     .toList());

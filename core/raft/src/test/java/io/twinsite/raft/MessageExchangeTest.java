@@ -12,6 +12,7 @@ import io.twinsite.raft.Message.Report;
 import io.twinsite.raft.Message.VoteGranted;
 import io.twinsite.raft.Message.VoteRequest;
 import io.twinsite.raft.link.FrameHeader;
+import io.twinsite.raft.link.ShardLoad;
 import io.twinsite.scheduler.ShardScheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -163,6 +164,7 @@ class MessageExchangeTest {
                         sequence,
                         lastHeaders.get(senderId).sequence(),
                         true,
+                        ShardLoad.IDLE,
                         true,
                         0,
                         true)

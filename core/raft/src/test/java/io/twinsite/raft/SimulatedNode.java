@@ -116,6 +116,7 @@ final class SimulatedNode implements RaftHost {
     void serveClients(long newMinTurnMillis) {
         minTurnMillis = newMinTurnMillis;
         scheduler.getQueue(WorkClass.CLIENT).runWork(() -> {});
+        scheduler.getQueue(WorkClass.CLIENT).consumeItems(1);
     }
 
     /** The scheduler sees the pause as one long turn. */

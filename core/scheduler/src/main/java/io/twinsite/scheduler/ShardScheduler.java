@@ -26,6 +26,7 @@ public final class ShardScheduler {
     private final RoundSchedule rounds;
     private final Pressure pressure = new Pressure();
     private long averageTurnNanos;
+    private long totalTurnNanos;
 
     public ShardScheduler(LongSupplier monotonicClock) {
         for (WorkClass workClass : WorkClass.values()) {
@@ -63,12 +64,17 @@ public final class ShardScheduler {
 
     /** Records the time from a turn's first input, or from the turn that left it work, to the end of its flush. */
     public void recordTurn(long durationNanos) {
+        totalTurnNanos += durationNanos;
         averageTurnNanos += (Math.min(durationNanos, MAX_TURN_NANOS) - averageTurnNanos) / SMOOTHING_TURN_COUNT;
     }
 
     /** Returns the moving average of the turns' durations, which is the estimate of the thread's load. */
     public long getAverageTurnNanos() {
         return averageTurnNanos;
+    }
+
+    public long getTotalTurnNanos() {
+        return totalTurnNanos;
     }
 
     /** Returns false if no client request has run lately, so that there is no latency to protect. */

@@ -377,6 +377,14 @@ public final class Shard implements AutoCloseable {
         return Arrays.stream(partitions).filter(Objects::nonNull).toList();
     }
 
+    /** Returns a counter that rises with every request and every mutation from the other site, while this shard leads. */
+    public long getOperationCount(int partitionIndex) {
+        Partition partition = partitions[partitionIndex];
+        return partition != null && partition.isLeader()
+                ? partition.getRequestCount() + partition.getInboundStream().getCommittedCheckpoint()
+                : 0;
+    }
+
     /** The host reports each turn to {@link ShardScheduler#recordTurn}. */
     public ShardScheduler getScheduler() {
         return scheduler;
@@ -447,6 +455,16 @@ public final class Shard implements AutoCloseable {
         @Override
         public int getShardCount(int nodeId) {
             return peerShards.getShardCount(new NodeId(settings.self().site(), nodeId));
+        }
+
+        @Override
+        public long getOperationCount(int groupId) {
+            return Shard.this.getOperationCount(groupId);
+        }
+
+        @Override
+        public long getTotalQueuedNanos() {
+            return admission.getDelays().getSumNanos();
         }
 
         @Override

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,76 @@ class SaturatedSiteTest {
         }
 
         assertThat(countLeaderships(node)).isEqualTo(PARTITION_COUNT / 3);
+    }
+
+    @Test
+    void movesLoadFromSlowNodeUntilItServesTheRest() {
+        SimulatedNode node = cluster.getNodes(Site.EAST).getFirst();
+        runLoad(SATURATION_RATE / 2, 2);
+
+        node.getProcess().setCpuSlowdownFactor(3);
+        runLoad(SATURATION_RATE / 2, 5);
+        List<Operation> settled = runLoad(SATURATION_RATE / 2, 40);
+
+        assertThat(settled).noneMatch(operation -> hasError(operation.response(), ErrorCode.OVERLOADED));
+        assertThat(getMaxLatency(settled)).isLessThan(Duration.ofMillis(500));
+        assertThat(countLeaderships(node)).isLessThan(PARTITION_COUNT / 3);
+
+        node.getProcess().setCpuSlowdownFactor(1);
+        runLoad(SATURATION_RATE / 2, 20);
+
+        assertThat(countLeaderships(node)).isEqualTo(PARTITION_COUNT / 3);
+    }
+
+    @Test
+    void refusesNothingWhileRestartedNodeWarmsUp() {
+        SimulatedNode node = cluster.getNodes(Site.EAST).getFirst();
+        int rate = SATURATION_RATE * 6 / 10;
+        node.killProcess();
+        runLoad(rate, 3);
+
+        node.startProcess();
+        var periods = new ArrayList<List<Operation>>();
+        for (int factor = 3; factor > 0; factor--) {
+            node.getProcess().setCpuSlowdownFactor(factor);
+            periods.add(runLoad(rate, 15));
+        }
+
+        assertThat(periods.stream().flatMap(List::stream))
+                .noneMatch(operation -> hasError(operation.response(), ErrorCode.OVERLOADED));
+        assertThat(countLeaderships(node)).isEqualTo(PARTITION_COUNT / 3);
+    }
+
+    @Test
+    void movesNoLeadershipWhileAllNodesAreOverloaded() {
+        List<Long> terms = listTerms();
+
+        runLoad(2 * SATURATION_RATE, 10);
+        runLoad(SATURATION_RATE / 2, 3);
+
+        assertThat(listTerms()).isEqualTo(terms);
+    }
+
+    @Test
+    void keepsPartitionThatWouldOverloadAnyNode() {
+        var group = cluster.getGroup(Site.EAST, createKey(0));
+        int[] keyIndexes = IntStream.range(0, KEY_COUNT)
+                .filter(index -> cluster.getGroup(Site.EAST, createKey(index)).equals(group))
+                .toArray();
+        List<Long> terms = listTerms();
+
+        List<Operation> operations = runLoad(
+                SATURATION_RATE, 10, () -> keyIndexes[scheduler.getRandom().nextInt(keyIndexes.length)]);
+
+        assertThat(operations).anyMatch(operation -> hasError(operation.response(), ErrorCode.OVERLOADED));
+        assertThat(listTerms()).isEqualTo(terms);
+    }
+
+    private List<Long> listTerms() {
+        return cluster.getGroups().stream()
+                .map(group ->
+                        cluster.findLeader(group).orElseThrow().getRaftStatus().term())
+                .toList();
     }
 
     private long countLeaderships(SimulatedNode node) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Detects when writes from one site have reached the other, although a lock there hides them.
@@ -61,6 +62,7 @@ final class ArrivalDetector {
                                 worker,
                                 marker,
                                 marker.endNanos(),
+                                LongUnaryOperator.identity(),
                                 _ -> warehouse.isStopped(),
                                 result -> finishMarker(partition, callbacks, result.isResolved()))
                         .start(FIRST_READ_DELAY_NANOS);

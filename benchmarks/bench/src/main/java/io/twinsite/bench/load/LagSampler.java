@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.twinsite.bench.history.Operation;
 import io.twinsite.bench.report.ServiceLevel;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 
 /** Measures the replication lag of a sample of the writes that one worker sends to one site. */
 final class LagSampler {
@@ -50,6 +51,7 @@ final class LagSampler {
                         worker,
                         write,
                         acknowledgedNanos,
+                        LongUnaryOperator.identity(),
                         elapsed -> isStopped && elapsed > STOPPED_TIMEOUT_NANOS,
                         listener)
                 .start(firstDelayNanos);

@@ -173,6 +173,7 @@ final class LockHolder {
                         worker,
                         write,
                         dueNanos,
+                        countedDelay,
                         elapsed -> countedDelay.applyAsLong(elapsed) > PROBE_TIMEOUT_NANOS
                                 || (warehouse.isStopped() && elapsed > MAX_FINAL_PROBE_NANOS),
                         listener)

@@ -5,16 +5,23 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.twinsite.bench.history.Operation;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Reads a document at the other site until its vector covers an acknowledged write. The result is the time at which
  * that read returned, so it is never lower than the true delay.
  *
  * @param sinceNanos the time from which the delay is counted
+ * @param countedNanos maps the elapsed nanoseconds to those that a limit applies to, which set the interval between reads
  * @param isTimedOut tests the elapsed nanoseconds; a probe that times out reports them as its result
  */
 record ReplicationProbe(
-        Worker worker, Operation write, long sinceNanos, LongPredicate isTimedOut, Consumer<Result> listener) {
+        Worker worker,
+        Operation write,
+        long sinceNanos,
+        LongUnaryOperator countedNanos,
+        LongPredicate isTimedOut,
+        Consumer<Result> listener) {
     private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
     /** Beyond the service level's p99, fewer reads matter more than resolution. */
@@ -28,6 +35,12 @@ record ReplicationProbe(
 
     void start(long firstDelayNanos) {
         scheduleRead(firstDelayNanos, 1, 0);
+    }
+
+    long computeIntervalNanos(long elapsedNanos) {
+        long delayNanos = countedNanos.applyAsLong(elapsedNanos);
+        return Math.max(
+                MIN_INTERVAL_NANOS, delayNanos / (delayNanos < FINE_RANGE_NANOS ? FINE_DIVISOR : COARSE_DIVISOR));
     }
 
     private void scheduleRead(long delayNanos, int readCount, long minElapsedNanos) {
@@ -46,8 +59,7 @@ record ReplicationProbe(
         if (isResolved || isTimedOut.test(elapsedNanos)) {
             listener.accept(new Result(isResolved, minElapsedNanos, elapsedNanos, readCount));
         } else {
-            int divisor = elapsedNanos < FINE_RANGE_NANOS ? FINE_DIVISOR : COARSE_DIVISOR;
-            scheduleRead(Math.max(MIN_INTERVAL_NANOS, elapsedNanos / divisor), readCount + 1, minElapsedNanos);
+            scheduleRead(computeIntervalNanos(elapsedNanos), readCount + 1, minElapsedNanos);
         }
     }
 }

@@ -78,6 +78,11 @@ final class FaultInjector implements AutoCloseable {
         undoActions.add(IntermittentPause.startPausing(clusterSupplier.get().getNodeProcess(name)));
     }
 
+    void stealCpuTime(NodeName name) {
+        Terminal.printDiagnostic("Taking 60% of the CPU time of " + name + ".");
+        undoActions.add(CpuSteal.startStealing(clusterSupplier.get().getNodeProcess(name)));
+    }
+
     void setNodeFaults(NodeName name, NodeFaults faults) {
         sendNodeFaults(name, faults);
         undoActions.add(() -> sendNodeFaults(name, NodeFaults.NONE));

@@ -12,6 +12,7 @@ enum NodeFault {
     KILL,
     PAUSE,
     INTERMITTENT_PAUSE,
+    SLOW_CPU,
     SLOW_SYNC,
     LOW_IOPS,
     NETWORK_DELAY,
@@ -37,6 +38,7 @@ enum NodeFault {
             case KILL -> faults.killNode(node);
             case PAUSE -> faults.pauseNode(node);
             case INTERMITTENT_PAUSE -> faults.pauseNodeIntermittently(node);
+            case SLOW_CPU -> faults.stealCpuTime(node);
             case SLOW_SYNC -> faults.setNodeFaults(node, new NodeFaults(SLOW_SYNC_MILLIS, 0, List.of(), false));
             case LOW_IOPS -> faults.setNodeFaults(node, new NodeFaults(LOW_IOPS_SYNC_MILLIS, 0, List.of(), false));
             case NETWORK_DELAY -> faults.setNodeFaults(node, new NodeFaults(0, NETWORK_DELAY_MILLIS, List.of(), false));

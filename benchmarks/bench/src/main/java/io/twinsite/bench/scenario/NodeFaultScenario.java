@@ -43,10 +43,11 @@ final class NodeFaultScenario implements Scenario {
 
     private static void checkSummary(ScenarioRun run, FaultSummary summary) {
         BenchOptions options = run.getOptions();
-        if (options.fault.isPlanned()) {
+        if (options.fault.isPlanned() || options.fault == NodeFault.SLOW_CPU) {
             run.expectAtMost("error_count", summary.mergeAffectedPeriods().getErrorCount(), 0);
         }
-        if (options.clientIndex == 0) {
+        // A slow node keeps the leaderships that it can serve.
+        if (options.clientIndex == 0 && options.fault != NodeFault.SLOW_CPU) {
             run.expectCondition(
                     summary.handoverMillis() != null,
                     "the leaderships did not move during the fault: node=" + options.faultNode);

@@ -12,6 +12,8 @@ public interface LinkHost {
     /** Returns the eligibility that each frame's header announces. */
     boolean acceptsLeadership();
 
+    ShardLoad getLoad();
+
     /** Returns the writer for an outgoing header or fragment. */
     ByteWriter getFrameWriter();
 

@@ -29,6 +29,7 @@ public final class ShardLink {
     private long nextHeartbeatMillis;
     private boolean isReachable;
     private boolean isLeadershipEligible;
+    private ShardLoad load = ShardLoad.IDLE;
     private boolean isFrameDue;
     private boolean isFrameUrgent;
 
@@ -47,6 +48,10 @@ public final class ShardLink {
 
     public boolean isLeadershipEligible() {
         return isLeadershipEligible;
+    }
+
+    public ShardLoad getLoad() {
+        return load;
     }
 
     public long getBootNonce() {
@@ -91,6 +96,7 @@ public final class ShardLink {
         if (header.sequence() > receivedSequence) {
             receivedSequence = header.sequence();
             isLeadershipEligible = header.isLeadershipEligible();
+            load = header.load();
         }
         boolean isForThisBoot = header.receiverNonce() == shard.getBootNonce();
         if (isForThisBoot && header.echoedSequence() > echoedSequence && header.echoedSequence() <= sentSequence) {
@@ -163,6 +169,7 @@ public final class ShardLink {
                 sentSequence,
                 receivedSequence,
                 shard.acceptsLeadership(),
+                shard.getLoad(),
                 isFrameUrgent,
                 splitter.getOffset(),
                 splitter.isLastFragment());

@@ -32,10 +32,7 @@ public record ReplicaReport(
             }
             Partition partition = shard.findPartition(groupId);
             if (partition != null && partition.isLeader()) {
-                operationCounts.put(
-                        groupId,
-                        partition.getRequestCount()
-                                + partition.getInboundStream().getCommittedCheckpoint());
+                operationCounts.put(groupId, shard.getOperationCount(groupId));
             }
         }
         return new ReplicaReport(statuses, operationCounts, null);

@@ -60,6 +60,7 @@ public final class NodeProcess {
     private final long startNanos;
     private final int shardCount;
     private Duration syncDelay = Duration.ZERO;
+    private int cpuSlowdownFactor = 1;
     private boolean isSyncing;
     private boolean isSyncSlow;
     private boolean isPaused;
@@ -99,8 +100,10 @@ public final class NodeProcess {
                 startNanos);
         healthDriver = new SimulatedHealth(cluster, node, this, clock);
         try {
+            int siteSlowdownFactor = cluster.getCpuSlowdownFactor();
             while (shards.size() < shardCount) {
-                threads.add(new ShardThread(scheduler, clock, this::runStep, cluster.getCpuSlowdownFactor()));
+                threads.add(
+                        new ShardThread(scheduler, clock, this::runStep, () -> siteSlowdownFactor * cpuSlowdownFactor));
                 shards.add(openShard(shards.size(), threads.getLast()));
                 threads.getLast().setShardScheduler(shards.getLast().getScheduler());
             }
@@ -119,6 +122,11 @@ public final class NodeProcess {
         shards.forEach(this::scheduleTick);
         healthDriver.scheduleCheck();
         pollDisk();
+    }
+
+    /** Makes this process's shards {@code factor} times slower than the cluster's setting does. */
+    public void setCpuSlowdownFactor(int factor) {
+        cpuSlowdownFactor = factor;
     }
 
     public long getStartNanos() {
@@ -240,6 +248,7 @@ public final class NodeProcess {
             }
             scheduler.addCoverage(
                     "repair.records", shard.getRecordRepairer().getStatus().repairedRecordCount());
+            scheduler.addCoverage("raft.shed_leaderships", shard.getRaft().getSheddingCount());
             scheduler.addCoverage("repair.replicas", shard.getRaft().getRepairCount());
             scheduler.addCoverage("admission.queued_millis", (long)
                     (1e3 * shard.getAdmission().getDelays().getSumSeconds()));

@@ -5,6 +5,7 @@ import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ final class ShardThread implements NodeClock {
     private final Scheduler scheduler;
     private final NodeClock processClock;
     private final Executor process;
-    private final int slowdownFactor;
+    private final IntSupplier slowdownFactor;
     private final ArrayDeque<Runnable> waitingSteps = new ArrayDeque<>();
     private @Nullable ShardScheduler shardScheduler;
     private long busyUntilNanos;
@@ -28,7 +29,7 @@ final class ShardThread implements NodeClock {
     private boolean isBusy;
 
     /** Work costs {@code slowdownFactor} times what it does on a server; 0 makes it free. */
-    ShardThread(Scheduler scheduler, NodeClock processClock, Executor process, int slowdownFactor) {
+    ShardThread(Scheduler scheduler, NodeClock processClock, Executor process, IntSupplier slowdownFactor) {
         this.scheduler = scheduler;
         this.processClock = processClock;
         this.process = process;
@@ -40,7 +41,7 @@ final class ShardThread implements NodeClock {
     }
 
     void submitStep(int frameBytes, Runnable step) {
-        if (slowdownFactor == 0) {
+        if (slowdownFactor.getAsInt() == 0) {
             process.execute(step);
             return;
         }
@@ -64,7 +65,7 @@ final class ShardThread implements NodeClock {
 
     @Override
     public long getMonotonicNanos() {
-        return processClock.getMonotonicNanos() + (slowdownFactor == 0 ? 0 : chargeTime(0));
+        return processClock.getMonotonicNanos() + (slowdownFactor.getAsInt() == 0 ? 0 : chargeTime(0));
     }
 
     @Override
@@ -98,7 +99,7 @@ final class ShardThread implements NodeClock {
             WorkClass workClass = WORK_CLASSES[index];
             itemNanos += shardScheduler.getQueue(workClass).getTotalItemCount() * getNanosPerItem(workClass);
         }
-        long costNanos = (serverNanos + itemNanos - chargedItemNanos) * slowdownFactor;
+        long costNanos = (serverNanos + itemNanos - chargedItemNanos) * slowdownFactor.getAsInt();
         chargedItemNanos = itemNanos;
         turnNanos += costNanos;
         busyUntilNanos = Math.max(busyUntilNanos, scheduler.getNowNanos()) + costNanos;

@@ -1,0 +1,133 @@
+package io.twinsite.raft.flow;
+
+import io.twinsite.raft.link.ShardLoad;
+
+/**
+ * Decides whether leaderships may move because of load: back to their preferred leader as fast as it shows that it can
+ * serve them, and from an overloaded shard to followers with headroom (journal/leaders-follow-capacity.md).
+ */
+public final class LoadPolicy {
+    /** A busy shard takes its leaderships back over at least this time. */
+    public static final int RAMP_MILLIS = 10_000;
+
+    private static final int MIN_HOLD_MILLIS = 10_000;
+    private static final int MAX_HOLD_MILLIS = 40_000;
+
+    /** An overload within this time of the end of the last hold doubles the hold. */
+    private static final int BACKOFF_RESET_MILLIS = 300_000;
+
+    /** Clients with a fixed number of requests in flight saturate equal shards in turn, and leave the others a low delay. */
+    private static final int OVERLOAD_DECLINE_MILLIS = 3_000;
+
+    private static final int MAX_RAMP_STEP_MILLIS = 1_000;
+    private static final double BUSY_FRACTION = 0.5;
+
+    /** A delay up to this is no evidence of load. */
+    private static final int LOW_DELAY_MILLIS = 10;
+
+    /** Half the delay at which admission refuses requests. */
+    private static final int OVERLOAD_DELAY_MILLIS = 50;
+
+    // The gap between these ratios of two shards' delays keeps a leadership from moving back and forth.
+    private static final int MAX_RETURN_RATIO = 2;
+    private static final int MIN_SHEDDING_RATIO = 4;
+
+    private final LoadMeter meter;
+    private ShardLoad load = ShardLoad.IDLE;
+    private int overloadedSampleCount;
+    private long rampStepMillis;
+    private long declineEndMillis;
+    private long holdMillis;
+    private long holdEndMillis = -BACKOFF_RESET_MILLIS;
+
+    public LoadPolicy(LoadMeter meter) {
+        this.meter = meter;
+    }
+
+    public ShardLoad getLoad() {
+        return load;
+    }
+
+    /**
+     * Evaluates the meter's new sample.
+     *
+     * @param preferredCount the groups whose preferred leader this shard is
+     * @param hasLoadedPeer whether another node's shard executes operations
+     */
+    public void recordSample(long nowMillis, int preferredCount, boolean hasLoadedPeer) {
+        LoadMeter.Sample latest = meter.getLatestSample();
+        boolean isSaturated = latest.delayMillis() >= OVERLOAD_DELAY_MILLIS
+                && latest.busyFraction() >= BUSY_FRACTION
+                && latest.operationsPerSecond() > 0;
+        overloadedSampleCount = isSaturated ? Math.min(overloadedSampleCount + 1, LoadMeter.SAMPLE_COUNT) : 0;
+        if (isOverloaded()) {
+            declineEndMillis = Math.max(declineEndMillis, nowMillis + OVERLOAD_DECLINE_MILLIS);
+            if (nowMillis < holdEndMillis) {
+                holdEndMillis = nowMillis + holdMillis;
+            }
+        }
+        LoadMeter.Sample peak = meter.computePeak();
+        int stepMillis = Math.min(RAMP_MILLIS / Math.max(1, preferredCount), MAX_RAMP_STEP_MILLIS);
+        rampStepMillis = hasLoadedPeer || peak.operationsPerSecond() > 0
+                ? (long) (stepMillis * Math.min(1, peak.busyFraction() / BUSY_FRACTION))
+                : 0;
+        load = new ShardLoad(peak.delayMillis(), peak.operationsPerSecond(), acceptsLoad(nowMillis));
+    }
+
+    /** Announces the end of a step of the ramp, which may be shorter than a sample. */
+    public void updateAcceptance(long nowMillis) {
+        if (load.acceptsLoad() != acceptsLoad(nowMillis)) {
+            load = new ShardLoad(load.delayMillis(), load.operationsPerSecond(), acceptsLoad(nowMillis));
+        }
+    }
+
+    /** Declines further leaderships until the load of this one has shown in the delay. Steps add up. */
+    public void recordReceivedReturn(long nowMillis) {
+        declineEndMillis = Math.max(declineEndMillis, nowMillis) + rampStepMillis;
+        updateAcceptance(nowMillis);
+    }
+
+    /** Declines leaderships until this shard has not been overloaded for the hold time. */
+    public void recordShedding(long nowMillis) {
+        if (nowMillis >= holdEndMillis) {
+            holdMillis = nowMillis - holdEndMillis < BACKOFF_RESET_MILLIS
+                    ? Math.min(2 * holdMillis, MAX_HOLD_MILLIS)
+                    : MIN_HOLD_MILLIS;
+        }
+        holdEndMillis = nowMillis + holdMillis;
+        updateAcceptance(nowMillis);
+    }
+
+    /** Returns whether the latest sample shows saturation. */
+    public boolean isSaturated() {
+        return overloadedSampleCount > 0;
+    }
+
+    /** Returns whether all recent samples show saturation. */
+    public boolean isOverloaded() {
+        return overloadedSampleCount == LoadMeter.SAMPLE_COUNT;
+    }
+
+    public boolean canReturnTo(ShardLoad peer) {
+        return peer.acceptsLoad()
+                && (load.operationsPerSecond() == 0
+                        || peer.delayMillis()
+                                <= Math.max(LOW_DELAY_MILLIS, (long) MAX_RETURN_RATIO * load.delayMillis()));
+    }
+
+    /**
+     * A group with most of the load would only move the overload, unless {@code peer} already serves much more.
+     *
+     * @param loadFraction the group's share of this shard's operations
+     */
+    public boolean canShedTo(ShardLoad peer, double loadFraction) {
+        int delayMillis = Math.min(meter.getLatestSample().delayMillis(), 2 * OVERLOAD_DELAY_MILLIS);
+        return peer.acceptsLoad()
+                && peer.delayMillis() <= delayMillis / MIN_SHEDDING_RATIO
+                && (loadFraction <= 0.5 || load.operationsPerSecond() <= peer.operationsPerSecond() / 2);
+    }
+
+    private boolean acceptsLoad(long nowMillis) {
+        return nowMillis >= Math.max(declineEndMillis, holdEndMillis);
+    }
+}

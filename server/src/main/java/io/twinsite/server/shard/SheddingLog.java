@@ -1,0 +1,27 @@
+package io.twinsite.server.shard;
+
+import io.twinsite.raft.link.ShardLoad;
+import io.twinsite.shard.Shard;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs the leaderships that a shard has handed over because of overload. */
+final class SheddingLog {
+    static final long INTERVAL_SECONDS = 1;
+    private static final Logger LOG = LoggerFactory.getLogger(SheddingLog.class);
+
+    private long loggedCount;
+
+    void logNewTransfers(Shard shard) {
+        long count = shard.getRaft().getSheddingCount();
+        if (count > loggedCount) {
+            ShardLoad load = shard.getRaft().getLoad();
+            LOG.warn(
+                    "the shard is overloaded, and hands over leaderships: transfer_count={}, delay_ms={}, operations_per_second={}",
+                    count - loggedCount,
+                    load.delayMillis(),
+                    load.operationsPerSecond());
+            loggedCount = count;
+        }
+    }
+}
