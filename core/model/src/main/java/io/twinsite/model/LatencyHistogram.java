@@ -2,6 +2,7 @@ package io.twinsite.model;
 
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Counts durations in fixed buckets, without allocation or locks. One thread records, and any thread may read. */
@@ -44,6 +45,10 @@ public final class LatencyHistogram {
 
     public double getSumSeconds() {
         return getSumNanos() / NANOS_PER_SECOND;
+    }
+
+    public long getTotalCount() {
+        return IntStream.range(0, BUCKET_COUNT).mapToLong(this::getCount).sum();
     }
 
     public long getSumNanos() {

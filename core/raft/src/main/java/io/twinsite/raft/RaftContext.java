@@ -95,7 +95,7 @@ final class RaftContext implements LinkHost {
         this.scheduler = scheduler;
         this.rounds = scheduler.getRounds();
         this.readResumer = readResumer;
-        this.loadMeter = new LoadMeter(scheduler, host::getTotalQueuedNanos, clock.getMonotonicNanos());
+        this.loadMeter = new LoadMeter(scheduler, host::getAdmissionDelays, clock.getMonotonicNanos());
         this.loadPolicy = new LoadPolicy(loadMeter);
         this.random = random;
         this.logStore = logStore;

@@ -1,5 +1,6 @@
 package io.twinsite.raft;
 
+import io.twinsite.model.LatencyHistogram;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,9 +68,9 @@ public interface RaftHost {
         return 0;
     }
 
-    /** Returns the sum of the times for which requests have waited for admission. */
-    default long getTotalQueuedNanos() {
-        return 0;
+    /** Returns the times for which requests have waited for admission. */
+    default LatencyHistogram getAdmissionDelays() {
+        return new LatencyHistogram();
     }
 
     /** Returns the last known shard count of another node. */

@@ -1,6 +1,7 @@
 package io.twinsite.shard;
 
 import io.twinsite.model.Key;
+import io.twinsite.model.LatencyHistogram;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.ShardId;
@@ -463,8 +464,8 @@ public final class Shard implements AutoCloseable {
         }
 
         @Override
-        public long getTotalQueuedNanos() {
-            return admission.getDelays().getSumNanos();
+        public LatencyHistogram getAdmissionDelays() {
+            return admission.getDelays();
         }
 
         @Override

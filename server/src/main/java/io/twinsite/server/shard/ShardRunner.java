@@ -95,8 +95,9 @@ public final class ShardRunner implements PeerListener {
         eventLoop.execute(() -> eventLoop.setPollInterval(getRounds()::getPollIntervalNanos));
         var _ = eventLoop.scheduleWithFixedDelay(
                 () -> deliverInput(shard::tick), 0, Shard.TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-var sheddingLog = new SheddingLog();
-var _ = eventLoop.scheduleWithFixedDelay(() -> sheddingLog.logNewTransfers(shard), 0, SheddingLog.INTERVAL_SECONDS, TimeUnit.SECONDS);
+        var sheddingLog = new SheddingLog();
+        var _ = eventLoop.scheduleWithFixedDelay(
+                () -> sheddingLog.logNewTransfers(shard), 0, SheddingLog.INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 
     /** May be called from any thread. */

@@ -37,29 +37,33 @@ record ReplicationProbe(
         scheduleRead(firstDelayNanos, 1, 0);
     }
 
-    long computeIntervalNanos(long elapsedNanos) {
+    /** A read that failed after {@code failedNanos} of retries has observed nothing, so that time is a part of the interval. */
+    long computeIntervalNanos(long elapsedNanos, long failedNanos) {
         long delayNanos = countedNanos.applyAsLong(elapsedNanos);
         return Math.max(
-                MIN_INTERVAL_NANOS, delayNanos / (delayNanos < FINE_RANGE_NANOS ? FINE_DIVISOR : COARSE_DIVISOR));
+                MIN_INTERVAL_NANOS,
+                delayNanos / (delayNanos < FINE_RANGE_NANOS ? FINE_DIVISOR : COARSE_DIVISOR) - failedNanos);
     }
 
     private void scheduleRead(long delayNanos, int readCount, long minElapsedNanos) {
-        worker.scheduleTask(
-                delayNanos,
-                () -> worker.readDocument(
-                        write.site().getPeer(),
-                        write.keyIndex(),
-                        read -> handleRead(read, readCount, minElapsedNanos)));
+        worker.scheduleTask(delayNanos, () -> {
+            long submitNanos = System.nanoTime();
+            worker.readDocument(
+                    write.site().getPeer(),
+                    write.keyIndex(),
+                    read -> handleRead(read, submitNanos, readCount, minElapsedNanos));
+        });
     }
 
-    private void handleRead(Operation read, int readCount, long oldMinElapsedNanos) {
+    private void handleRead(Operation read, long submitNanos, int readCount, long oldMinElapsedNanos) {
         long elapsedNanos = read.endNanos() - sinceNanos;
         boolean isResolved = read.vector().coversVersion(write.getVersion());
         long minElapsedNanos = read.isSuccessful() && !isResolved ? read.startNanos() - sinceNanos : oldMinElapsedNanos;
         if (isResolved || isTimedOut.test(elapsedNanos)) {
             listener.accept(new Result(isResolved, minElapsedNanos, elapsedNanos, readCount));
         } else {
-            scheduleRead(computeIntervalNanos(elapsedNanos), readCount + 1, minElapsedNanos);
+            long failedNanos = read.isSuccessful() ? 0 : read.endNanos() - submitNanos;
+            scheduleRead(computeIntervalNanos(elapsedNanos, failedNanos), readCount + 1, minElapsedNanos);
         }
     }
 }

@@ -4,10 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.twinsite.model.LatencyHistogram;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
 import java.util.Arrays;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Samples how long a shard's work waits for its thread: the lateness of a tick plus a request's time in the admission
@@ -21,19 +22,20 @@ public final class LoadMeter {
     /** A pause of any length is one sample. {@code busyFraction} is the share of the time that turns took. */
     record Sample(int delayMillis, int operationsPerSecond, double busyFraction) {}
 
-    private record Totals(long nanos, long turnNanos, long queuedNanos, long requestCount, long inboundCount) {}
+    private record Totals(
+            long nanos, long turnNanos, long queuedNanos, long queuedCount, long requestCount, long inboundCount) {}
 
     private final ShardScheduler scheduler;
-    private final LongSupplier totalQueuedNanos;
+    private final Supplier<LatencyHistogram> admissionDelays;
     private final Sample[] samples = new Sample[SAMPLE_COUNT];
     private Totals previous;
     private int latestIndex;
     private int tickCount;
 
-    public LoadMeter(ShardScheduler scheduler, LongSupplier totalQueuedNanos, long nowNanos) {
+    public LoadMeter(ShardScheduler scheduler, Supplier<LatencyHistogram> admissionDelays, long nowNanos) {
         this.scheduler = scheduler;
-        this.totalQueuedNanos = totalQueuedNanos;
-        this.previous = new Totals(nowNanos, 0, 0, 0, 0);
+        this.admissionDelays = admissionDelays;
+        this.previous = new Totals(nowNanos, 0, 0, 0, 0, 0);
         Arrays.fill(samples, new Sample(0, 0, 0));
     }
 
@@ -44,16 +46,20 @@ public final class LoadMeter {
         if (elapsedNanos < SAMPLE_NANOS) {
             return false;
         }
+        LatencyHistogram delays = admissionDelays.get();
         var totals = new Totals(
                 nowNanos,
                 scheduler.getTotalTurnNanos(),
-                totalQueuedNanos.getAsLong(),
+                delays.getSumNanos(),
+                delays.getTotalCount(),
                 scheduler.getQueue(WorkClass.CLIENT).getTotalItemCount(),
                 scheduler.getQueue(WorkClass.INBOUND_STREAM).getTotalItemCount());
         long requestCount = totals.requestCount() - previous.requestCount();
         long operationCount = requestCount + totals.inboundCount() - previous.inboundCount();
+        // A request that expires in the queue has waited, but is not executed.
+        long waitingCount = Math.max(requestCount, totals.queuedCount() - previous.queuedCount());
         long delayNanos = Math.max(0, elapsedNanos / tickCount - TICK_INTERVAL_NANOS)
-                + (totals.queuedNanos() - previous.queuedNanos()) / Math.max(1, requestCount);
+                + (totals.queuedNanos() - previous.queuedNanos()) / Math.max(1, waitingCount);
         latestIndex = (latestIndex + 1) % SAMPLE_COUNT;
         samples[latestIndex] = new Sample(
                 Math.clamp(NANOSECONDS.toMillis(delayNanos), 0, Integer.MAX_VALUE),

@@ -25,10 +25,10 @@ public record FrameHeader(
         int fragmentOffset,
         boolean isLastFragment) {
     private static final int FORMAT_VERSION = 4;
-private static final int ELIGIBLE_FLAG = 1;
-private static final int ACCEPTS_LOAD_FLAG = 2;
-private static final int URGENT_FLAG = 4;
-private static final int LAST_FRAGMENT_FLAG = 8;
+    private static final int ELIGIBLE_FLAG = 1;
+    private static final int ACCEPTS_LOAD_FLAG = 2;
+    private static final int URGENT_FLAG = 4;
+    private static final int LAST_FRAGMENT_FLAG = 8;
 
     public boolean hasWholeBody() {
         return fragmentOffset == 0 && isLastFragment;
@@ -40,11 +40,14 @@ private static final int LAST_FRAGMENT_FLAG = 8;
         writer.writeLong(receiverNonce);
         writer.writeVarLong(sequence);
         writer.writeVarLong(echoedSequence);
-writer.writeByte((isLeadershipEligible ? ELIGIBLE_FLAG : 0) | (load.acceptsLoad() ? ACCEPTS_LOAD_FLAG : 0) | (isUrgent ? URGENT_FLAG : 0) | (isLastFragment ? LAST_FRAGMENT_FLAG : 0));
-writer.writeVarLong(load.delayMillis());
-writer.writeVarLong(load.operationsPerSecond());
-writer.writeVarLong(fragmentOffset);
-}
+        writer.writeByte((isLeadershipEligible ? ELIGIBLE_FLAG : 0)
+                | (load.acceptsLoad() ? ACCEPTS_LOAD_FLAG : 0)
+                | (isUrgent ? URGENT_FLAG : 0)
+                | (isLastFragment ? LAST_FRAGMENT_FLAG : 0));
+        writer.writeVarLong(load.delayMillis());
+        writer.writeVarLong(load.operationsPerSecond());
+        writer.writeVarLong(fragmentOffset);
+    }
 
     public static FrameHeader readFrom(ByteReader reader) {
         int version = reader.readByte();
@@ -52,15 +55,23 @@ writer.writeVarLong(fragmentOffset);
             throw new MalformedDataException(
                     "unknown Raft frame format: version=%d, supportedVersion=%d".formatted(version, FORMAT_VERSION));
         }
-long senderNonce = reader.readLong();
-long receiverNonce = reader.readLong();
-long sequence = reader.readCounter();
-long echoedSequence = reader.readCounter();
-int flags = reader.readByte();
-if ((flags & ~(ELIGIBLE_FLAG | ACCEPTS_LOAD_FLAG | URGENT_FLAG | LAST_FRAGMENT_FLAG)) != 0) {
-throw new MalformedDataException("unknown Raft frame flags: flags=" + flags);
-}
-return new FrameHeader(senderNonce, receiverNonce, sequence, echoedSequence, (flags & ELIGIBLE_FLAG) != 0,
-new ShardLoad(reader.readVarInt(), reader.readVarInt(), (flags & ACCEPTS_LOAD_FLAG) != 0), (flags & URGENT_FLAG) != 0, reader.readVarInt(), (flags & LAST_FRAGMENT_FLAG) != 0);
-}
+        long senderNonce = reader.readLong();
+        long receiverNonce = reader.readLong();
+        long sequence = reader.readCounter();
+        long echoedSequence = reader.readCounter();
+        int flags = reader.readByte();
+        if ((flags & ~(ELIGIBLE_FLAG | ACCEPTS_LOAD_FLAG | URGENT_FLAG | LAST_FRAGMENT_FLAG)) != 0) {
+            throw new MalformedDataException("unknown Raft frame flags: flags=" + flags);
+        }
+        return new FrameHeader(
+                senderNonce,
+                receiverNonce,
+                sequence,
+                echoedSequence,
+                (flags & ELIGIBLE_FLAG) != 0,
+                new ShardLoad(reader.readVarInt(), reader.readVarInt(), (flags & ACCEPTS_LOAD_FLAG) != 0),
+                (flags & URGENT_FLAG) != 0,
+                reader.readVarInt(),
+                (flags & LAST_FRAGMENT_FLAG) != 0);
+    }
 }

@@ -1,6 +1,5 @@
 package io.twinsite.raft.link;
 
-
 /**
  * The load that a shard announces in every frame. It decides only where leaderships go, and never affects safety.
  *
