@@ -102,6 +102,16 @@
         <version>3.13.1</version>
       </dependency>
       <dependency>
+        <groupId>com.couchbase.client</groupId>
+        <artifactId>core-io</artifactId>
+        <version>3.13.1</version>
+      </dependency>
+      <dependency>
+        <groupId>com.couchbase.client</groupId>
+        <artifactId>dcp-client</artifactId>
+        <version>0.56.0</version>
+      </dependency>
+      <dependency>
         <groupId>com.tngtech.archunit</groupId>
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>

@@ -31,6 +31,11 @@
     </dependency>
     <dependency>
       <groupId>com.couchbase.client</groupId>
+      <artifactId>dcp-client</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.couchbase.client</groupId>
       <artifactId>java-client</artifactId>
       <scope>test</scope>
     </dependency>

@@ -128,7 +128,7 @@ final class NodeServer {
                 runners.stream().map(ShardRunner::getEventLoop).toList();
         var gateways = Gateways.createGateways(services);
         var catalog = new CollectionCatalog(services, gateways);
-        var kvInitializer = new KvChannelInitializer(services, gateways.verdicts(), catalog, shardLoops);
+        var kvInitializer = new KvChannelInitializer(services, gateways, catalog, shardLoops);
         services.shards()
                 .updateAllShards(shard -> shard.setUnsentResponseCheck(kvInitializer::hasUnsentResponses))
                 .join();

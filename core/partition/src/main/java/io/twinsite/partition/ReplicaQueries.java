@@ -10,6 +10,7 @@ import io.twinsite.partition.api.ChangePage;
 import io.twinsite.partition.api.ConflictFeedPage;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.ConflictPage;
+import io.twinsite.partition.api.FailoverLog;
 import io.twinsite.partition.api.LockStatus;
 import io.twinsite.partition.api.PartitionQueries;
 import io.twinsite.partition.api.PartitionStatus;
@@ -25,10 +26,15 @@ import io.twinsite.partition.lock.LockRecord;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.PartitionHeader;
+import io.twinsite.storage.DocumentPage;
+import io.twinsite.storage.NotResidentException;
 import io.twinsite.storage.RecordVisitor;
 import io.twinsite.storage.ScanOrder;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +128,50 @@ final class ReplicaQueries implements PartitionQueries {
             return new ChangePage(List.of(), cursor, false);
         }
         return state.getChangeFeed().readChanges(cursor, clampLimit(limit), getFeedId());
+    }
+
+    @Override
+    public FailoverLog getFailoverLog() {
+        return state.getChangeFeed().getFailoverLog(getFeedId());
+    }
+
+    @Override
+    public void extendChangeRetention(long sequence) {
+        state.getChangeFeed().extendRetention(sequence);
+    }
+
+    @Override
+    public @Nullable Document readChangedDocument(Key key, long changeSequence) {
+        var table = state.getStorage().getDocuments();
+        var metadata = table.getMetadata(key);
+        if (metadata == null || metadata.changeSequence() > changeSequence) {
+            return metadata == null ? null : new Document(key, metadata, Content.EMPTY);
+        }
+        Content content = Objects.requireNonNull(table.getDocument(key)).content();
+        return new Document(key, metadata, state.getBodyDecoder().decodeContent(content));
+    }
+
+    @Override
+    public NotResidentException prefetchDocuments(List<Key> keys, NotResidentException miss) {
+        var table = state.getStorage().getDocuments();
+        var loads = new ArrayList<CompletableFuture<?>>(List.of(miss.getLoad()));
+        long loadedBytes = 0;
+        for (Key key : new LinkedHashSet<>(keys)) {
+            loadedBytes += table.estimateSizeBytes(key);
+            if (loadedBytes > MAX_DECODED_BYTES) {
+                break;
+            }
+            var load = new CompletableFuture<Key>();
+            if (table.prefetchDocument(key, /* includesContent= */ true, () -> load.complete(key))) {
+                loads.add(load);
+            }
+        }
+        return new NotResidentException(CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new)));
+    }
+
+    @Override
+    public DocumentPage scanMetadata(long position, int limit) {
+        return state.getStorage().getDocuments().scanMetadata(position, clampLimit(limit));
     }
 
     @Override

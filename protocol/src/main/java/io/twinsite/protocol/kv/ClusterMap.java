@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.model.MapRevision;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -55,6 +56,16 @@ public record ClusterMap(
         return new ClusterMap(revision, tls, nodes, List.of(), leaderIndexes);
     }
 
+    /**
+     * Assigns the partitions without a leader to the first node. The Java DCP client abandons a stream whose partition has
+     * no node, but retries one that a node redirects.
+     */
+    public ClusterMap withoutUnassignedPartitions() {
+        int[] indexes =
+                Arrays.stream(leaderIndexes).map(index -> Math.max(index, 0)).toArray();
+        return new ClusterMap(revision, tls, nodes, passiveNodes, indexes);
+    }
+
     /** Returns the JSON for a connection that has selected no bucket. */
     public byte[] encodeGlobalConfig() {
         return createGlobalConfig().toString().getBytes(UTF_8);
@@ -70,6 +81,8 @@ public record ClusterMap(
                 .add("xattr")
                 .add("cccp")
                 .add("collections")
+                .add("dcp")
+                .add("dcp.IgnorePurgedTombstones")
                 .add("nodesExt");
         var rows = root.putObject("vBucketServerMap").put("numReplicas", 0).putArray("vBucketMap");
         for (int leaderIndex : leaderIndexes) {

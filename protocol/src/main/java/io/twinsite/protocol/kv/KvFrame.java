@@ -26,6 +26,9 @@ public record KvFrame(
     public static final int DATATYPE_RAW = 0;
     public static final int DATATYPE_JSON = 1;
 
+    /** The value starts with the document's attributes. */
+    public static final int DATATYPE_ATTRIBUTES = 4;
+
     /** The CAS that a read of a locked document reports. */
     public static final long LOCKED_CAS = -1L;
 

@@ -66,6 +66,9 @@ public final class KvOpcode {
      */
     public static final int RENEW_FENCE = 0xef;
 
+    /** The response's value is the Couchbase Server version whose protocol the port follows. */
+    public static final int VERSION = 0x0b;
+
     public static final int GET_ERROR_MAP = 0xfe;
 
     /** The opcode of a {@link KvMagic#SERVER_PUSH}. Extras: epoch (8 bytes), revision (8 bytes). */

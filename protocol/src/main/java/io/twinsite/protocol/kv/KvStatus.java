@@ -20,6 +20,12 @@ public final class KvStatus {
     public static final int NOT_LOCKED = 0x0e;
     public static final int AUTH_ERROR = 0x20;
     public static final int AUTH_CONTINUE = 0x21;
+    /** The sequences of a DCP stream request are not in order. */
+    public static final int OUT_OF_RANGE = 0x22;
+
+    /** A DCP stream cannot continue. The value is the sequence from which it can (8 bytes). */
+    public static final int ROLLBACK = 0x23;
+
     public static final int NO_ACCESS = 0x24;
     public static final int UNKNOWN_COMMAND = 0x81;
     public static final int NOT_SUPPORTED = 0x83;

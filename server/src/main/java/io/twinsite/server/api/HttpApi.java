@@ -67,7 +67,7 @@ public final class HttpApi {
         routes.addAll(new ReinsertionRoutes(gateways).getRoutes());
         routes.addAll(new RestoreRoutes(services, documents, conflictLog).getRoutes());
         routes.addAll(
-                new ChangeFeedRoutes(services, router, replicas, conflictLog, JsonViews::toConflictJson).getRoutes());
+                new ChangeFeedRoutes(services, gateways, catalog, conflictLog, JsonViews::toConflictJson).getRoutes());
         routes.addAll(new StatusRoutes(services, statusCollector, health, membership).getRoutes());
         routes.addAll(new VerifyRoutes(services, replicas, statusCollector).getRoutes());
         routes.addAll(new ReplicationRoutes(services, router, replicas, membership::trustLocalMemberTable).getRoutes());

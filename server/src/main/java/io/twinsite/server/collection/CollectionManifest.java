@@ -112,6 +112,18 @@ public final class CollectionManifest {
         return collectionsByScope.containsKey(scope);
     }
 
+    /** Requires {@link #hasScope}. */
+    public int getScopeId(String scope) {
+        return scope.equals(DEFAULT_NAME) ? DEFAULT_ID : FIRST_ID + entries.indexOf(scope);
+    }
+
+    public @Nullable String findScope(int id) {
+        return collectionsByScope.keySet().stream()
+                .filter(scope -> getScopeId(scope) == id)
+                .findFirst()
+                .orElse(null);
+    }
+
     public @Nullable Integer findId(CollectionName collection) {
         return idsByCollection.get(collection);
     }
@@ -131,11 +143,10 @@ public final class CollectionManifest {
         var root = ApiJson.MAPPER.createObjectNode().put("uid", Integer.toHexString(getEntryCount()));
         var scopeArray = root.putArray("scopes");
         for (CollectionList.Scope scope : toList().scopes()) {
-            int scopeId = scope.name().equals(DEFAULT_NAME) ? DEFAULT_ID : FIRST_ID + entries.indexOf(scope.name());
             var collectionArray = scopeArray
                     .addObject()
                     .put("name", scope.name())
-                    .put("uid", Integer.toHexString(scopeId))
+                    .put("uid", Integer.toHexString(getScopeId(scope.name())))
                     .putArray("collections");
             for (CollectionName collection : scope.listCollections()) {
                 collectionArray

@@ -42,6 +42,7 @@ final class ChangeEncoder {
     private static final int MAX_LINE_BYTES = 8 * Limits.MAX_KEY_BYTES + CollectionName.MAX_TEXT_LENGTH + 512;
 
     private final Set<Change.Kind> kinds;
+    private final Set<CollectionName> collections;
     private final ChangeView view = new ChangeView();
     private final StringBuilder cursorSuffix = new StringBuilder();
     private final byte[] digits = new byte[MAX_DIGIT_COUNT];
@@ -51,7 +52,9 @@ final class ChangeEncoder {
 
     private int lineBytes;
 
-    ChangeEncoder(Set<Change.Kind> kinds) {
+    /** {@code collections} is empty to select all. */
+    ChangeEncoder(Set<Change.Kind> kinds, Set<CollectionName> collections) {
+        this.collections = collections;
         this.kinds = kinds;
     }
 
@@ -63,6 +66,9 @@ final class ChangeEncoder {
     /** The last line carries the page's cursor, so a client that read the whole page sees none of it again. */
     void writePage(ByteBuf output, int partition, ChangeCursor previousCursor, ChangePage page) {
         for (var lost : page.lostRecords()) {
+            if (lost.key() != null && !isSelected(lost.key().getCollection())) {
+                continue;
+            }
             boolean isLastLine = page.runs().isEmpty() && page.lostRecords().size() == 1;
             ChangeCursor cursor = isLastLine ? page.nextCursor() : previousCursor;
             writeLineWithoutVersion(output, partition, cursor, lost.key(), "lost");
@@ -134,7 +140,13 @@ final class ChangeEncoder {
     }
 
     private boolean isSelected(Change.Kind kind) {
-        return kinds.contains(kind) && !view.getCollection().equals(CollectionManifest.SYSTEM_COLLECTION);
+        return kinds.contains(kind)
+                && isSelected(view.getCollection())
+                && !view.getCollection().equals(CollectionManifest.SYSTEM_COLLECTION);
+    }
+
+    private boolean isSelected(CollectionName collection) {
+        return collections.isEmpty() || collections.contains(collection);
     }
 
     /** A name is ASCII that needs no escaping. */

@@ -5,9 +5,9 @@ import io.twinsite.model.ConflictRecord;
 import io.twinsite.partition.api.FeedPage;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ConflictJson;
+import io.twinsite.server.collection.CollectionCatalog;
 import io.twinsite.server.conflict.ConflictLog;
-import io.twinsite.server.gateway.LeaderRouter;
-import io.twinsite.server.gateway.LocalReplicas;
+import io.twinsite.server.gateway.Gateways;
 import io.twinsite.server.gateway.ReadBudget;
 import io.twinsite.server.http.ApiRequest;
 import io.twinsite.server.http.ApiResponse;
@@ -32,18 +32,21 @@ public final class ChangeFeedRoutes {
     private final ReadBudget changeBudget = ReadBudget.createHeapShare("the change feed", 32 << 20);
     private final ReadBudget conflictBudget = ReadBudget.createHeapShare("the conflict feed", 48 << 20);
     private final NodeServices services;
+    private final CollectionCatalog catalog;
     private final FeedReader reader;
     private final ConflictFeed conflictFeed;
 
     public ChangeFeedRoutes(
             NodeServices services,
-            LeaderRouter router,
-            LocalReplicas replicas,
+            Gateways gateways,
+            CollectionCatalog catalog,
             ConflictLog conflictLog,
             Function<ConflictRecord, ConflictJson> conflictMapper) {
         this.services = services;
-        this.reader = new FeedReader(services, router, replicas);
-        this.conflictFeed = new ConflictFeed(services, router, replicas, conflictLog, conflictMapper);
+        this.catalog = catalog;
+        this.reader = new FeedReader(services, gateways);
+        this.conflictFeed =
+                new ConflictFeed(services, gateways.router(), gateways.replicas(), conflictLog, conflictMapper);
     }
 
     public List<Route> getRoutes() {
@@ -55,6 +58,7 @@ public final class ChangeFeedRoutes {
                         this::streamChanges,
                         "partitions",
                         "kinds",
+                        "collections",
                         "cursor",
                         "follow",
                         "heartbeat"),
@@ -70,7 +74,10 @@ public final class ChangeFeedRoutes {
     }
 
     private ApiResponse streamChanges(ApiRequest apiRequest) {
-        return streamFeed(apiRequest, changeBudget, request -> new DocumentFeed(reader, request, changeBudget));
+        return streamFeed(apiRequest, changeBudget, request -> {
+            request.collections().forEach(catalog::requireCollection);
+            return new DocumentFeed(reader, request, changeBudget);
+        });
     }
 
     private ApiResponse streamConflicts(ApiRequest apiRequest) {

@@ -31,7 +31,7 @@ final class DocumentFeed implements Feed<ChangePage> {
 
     DocumentFeed(FeedReader reader, FeedRequest request, ReadBudget budget) {
         this.budget = budget;
-        this.encoder = new ChangeEncoder(request.kinds());
+        this.encoder = new ChangeEncoder(request.kinds(), request.collections());
         this.reader = reader;
         this.request = request;
     }
@@ -66,7 +66,8 @@ final class DocumentFeed implements Feed<ChangePage> {
     @Override
     public Set<Integer> startPushing(LineStream stream, Map<Integer, ChangeCursor> cursors) {
         if (subscription == null) {
-            subscription = new StreamSubscription(stream, new ChangeEncoder(request.kinds()), budget);
+            subscription =
+                    new StreamSubscription(stream, new ChangeEncoder(request.kinds(), request.collections()), budget);
         }
         return reader.subscribeToLedPartitions(subscription, cursors);
     }

@@ -1,22 +1,20 @@
 package io.twinsite.server.feed;
 
-import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
 import io.twinsite.partition.feed.ChangePusher;
-import io.twinsite.server.gateway.Blocking;
+import io.twinsite.server.gateway.ChangeSubscriptions;
+import io.twinsite.server.gateway.Gateways;
 import io.twinsite.server.gateway.LeaderRouter;
 import io.twinsite.server.gateway.LocalReplicas;
 import io.twinsite.server.gateway.Procedure;
 import io.twinsite.server.node.NodeServices;
-import io.twinsite.shard.Shard;
 import io.twinsite.shard.peer.NodeId;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -25,14 +23,16 @@ final class FeedReader {
 
     private final NodeServices services;
     private final LeaderRouter router;
-    private final Map<Integer, ChangePusher> pushersByShard = new ConcurrentHashMap<>();
+    private final ChangeSubscriptions subscriptions;
     private final Procedure<FeedQuery, Result> procedure;
 
     record Result(List<Integer> partitions, Map<Integer, ChangePage> pages) implements Feed.Result<ChangePage> {}
 
-    FeedReader(NodeServices services, LeaderRouter router, LocalReplicas replicas) {
+    FeedReader(NodeServices services, Gateways gateways) {
+        LocalReplicas replicas = gateways.replicas();
+        this.subscriptions = gateways.subscriptions();
         this.services = services;
-        this.router = router;
+        this.router = gateways.router();
         this.procedure = new Procedure<>(
                 services, "feed.read", FeedQuery.class, Result.class, query -> readLocally(replicas, query));
     }
@@ -43,16 +43,8 @@ final class FeedReader {
         Set<Integer> ledPartitions = cursors.keySet().stream()
                 .filter(partition -> services.leaders().getLeader(self.site(), partition) == self.number())
                 .collect(Collectors.toSet());
-        ledPartitions.stream()
-                .collect(Collectors.groupingBy(
-                        partition -> partition % services.config().shardCount(),
-                        Collectors.toMap(Function.identity(), cursors::get)))
-                .forEach((shardIndex, shardCursors) ->
-                        Blocking.awaitResult(services.shards().callShard(shardIndex, shard -> {
-                            ChangePusher pusher = pushersByShard.computeIfAbsent(shardIndex, _ -> createPusher(shard));
-                            pusher.addPartitions(subscription, shardCursors);
-                            return pusher;
-                        })));
+        subscriptions.subscribeToPartitions(
+                subscription, ledPartitions.stream().collect(Collectors.toMap(Function.identity(), cursors::get)));
         return ledPartitions;
     }
 
@@ -64,13 +56,6 @@ final class FeedReader {
                 procedure,
                 ledPartitions -> FeedQuery.forPartitions(ledPartitions, cursors, limit, mode.allowsStaleRead()),
                 mode.policy());
-    }
-
-    private static ChangePusher createPusher(Shard shard) {
-        return new ChangePusher(shard.getStoreContext(), partition -> {
-            Partition replica = shard.findPartition(partition);
-            return replica != null && LocalReplicas.canAnswerQueries(replica) ? replica.getQueries() : null;
-        });
     }
 
     private Result readLocally(LocalReplicas replicas, FeedQuery query) {

@@ -1,5 +1,6 @@
 package io.twinsite.server.feed;
 
+import io.twinsite.model.CollectionName;
 import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.protocol.config.IndexLists;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The parameters of a change feed request.
  *
  * @param partitions null for the partitions that this node leads
+ * @param collections empty for all
  * @param cursors includes {@code embeddedCursors}
  * @param embeddedCursors the cursors that release 0.3.0 embedded in those of other partitions, for the partitions that have
  *     none of their own; empty unless {@code startsNow}
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 record FeedRequest(
         @Nullable Set<Integer> partitions,
         Set<Change.Kind> kinds,
+        Set<CollectionName> collections,
         Map<Integer, ChangeCursor> cursors,
         Map<Integer, ChangeCursor> embeddedCursors,
         boolean startsNow,
@@ -62,6 +65,9 @@ record FeedRequest(
         return new FeedRequest(
                 partitions.equals(LED_PARTITIONS) ? null : parsePartitions(partitions, partitionCount),
                 parameters.findValue("kinds", FeedRequest::parseKinds).orElse(EnumSet.allOf(Change.Kind.class)),
+                parameters
+                        .findValue("collections", FeedRequest::parseCollections)
+                        .orElse(Set.of()),
                 resumeCursors,
                 embeddedCursors,
                 cursors.contains(NOW),
@@ -119,6 +125,10 @@ record FeedRequest(
                                 "kinds must list put, delete, import or start: kinds=" + text);
                 })
                 .collect(Collectors.toCollection(() -> EnumSet.noneOf(Change.Kind.class)));
+    }
+
+    private static Set<CollectionName> parseCollections(String text) {
+        return splitList(text).stream().map(CollectionName::parse).collect(Collectors.toSet());
     }
 
     private static int parsePartition(String digits, int partitionCount) {

@@ -8,7 +8,8 @@ public record Gateways(
         LocalReplicas replicas,
         DocumentGateway documents,
         VerdictGateway verdicts,
-        ReinsertionGateway reinsertions) {
+        ReinsertionGateway reinsertions,
+        ChangeSubscriptions subscriptions) {
     public static Gateways createGateways(NodeServices services) {
         var router = new LeaderRouter(services);
         var replicas = new LocalReplicas(services);
@@ -18,6 +19,7 @@ public record Gateways(
                 replicas,
                 documents,
                 new VerdictGateway(services, router, replicas, documents),
-                new ReinsertionGateway(services, router, replicas));
+                new ReinsertionGateway(services, router, replicas),
+                new ChangeSubscriptions(services));
     }
 }

@@ -1,7 +1,7 @@
 package io.twinsite.server.gateway;
 
 /** Reports that a procedure had no effect because this node does not lead the partition. */
-final class NotLeaderException extends RuntimeException {
+public final class NotLeaderException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     NotLeaderException() {

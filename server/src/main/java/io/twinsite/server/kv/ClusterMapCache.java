@@ -2,6 +2,7 @@ package io.twinsite.server.kv;
 
 import io.twinsite.model.MapRevision;
 import io.twinsite.protocol.kv.ClusterMap;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 final class ClusterMapCache {
     /** One revision's JSON for connections without and with a selected bucket. */
     record EncodedMap(
-            long changeCount, long failoverCount, MapRevision revision, byte[] globalConfig, byte[] bucketConfig) {}
+            long changeCount,
+            long failoverCount,
+            MapRevision revision,
+            byte[] globalConfig,
+            byte[] bucketConfig,
+            byte[] dcpConfig) {}
 
     private final KvBackend backend;
 
@@ -42,12 +48,17 @@ final class ClusterMapCache {
                 || encoded.changeCount() != currentChangeCount
                 || getRevision().isNewerThan(encoded.revision())) {
             ClusterMap map = backend.createClusterMap();
+            byte[] bucketConfig = map.encodeBucketConfig(backend.getBucket());
+            boolean isComplete = Arrays.stream(map.leaderIndexes()).noneMatch(index -> index == ClusterMap.NO_LEADER);
             encoded = new EncodedMap(
                     currentChangeCount,
                     failoverCount,
                     map.revision(),
                     map.encodeGlobalConfig(),
-                    map.encodeBucketConfig(backend.getBucket()));
+                    bucketConfig,
+                    isComplete
+                            ? bucketConfig
+                            : map.withoutUnassignedPartitions().encodeBucketConfig(backend.getBucket()));
             cachedMap = encoded;
         }
         return encoded;

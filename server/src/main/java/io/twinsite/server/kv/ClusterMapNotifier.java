@@ -86,7 +86,10 @@ final class ClusterMapNotifier {
         ClusterMapCache.EncodedMap map = cache.getMap();
         clientRevision = map.revision();
         clientFailoverCount = map.failoverCount();
-        return session.isBucketSelected() ? map.bucketConfig() : map.globalConfig();
+        if (!session.isBucketSelected()) {
+            return map.globalConfig();
+        }
+        return session.isUnordered() ? map.bucketConfig() : map.dcpConfig();
     }
 
     private void sendPush(MapRevision revision, byte[] map) {

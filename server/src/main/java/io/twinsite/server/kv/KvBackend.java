@@ -5,6 +5,7 @@ import io.twinsite.model.Key;
 import io.twinsite.model.MapRevision;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.protocol.kv.ClusterMap;
+import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.collection.ManifestSource;
 import io.twinsite.shard.admission.RequestBatch;
@@ -44,6 +45,10 @@ interface KvBackend {
 
     /** Finds the verdict of one of this site's writes, or fails with a {@link RefusedException}. */
     CompletableFuture<Verdict> findVerdict(Key key, long timestamp);
+
+    default DcpBackend getDcpBackend() {
+        throw new RefusedException(KvStatus.NOT_SUPPORTED, "this node has no change feed");
+    }
 
     /** Returns the revision that {@link #createClusterMap} would report, without building the map. */
     MapRevision getMapRevision();

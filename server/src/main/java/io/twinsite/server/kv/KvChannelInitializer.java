@@ -8,7 +8,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
 import io.twinsite.server.buffer.BufferBudget;
 import io.twinsite.server.collection.ManifestSource;
-import io.twinsite.server.gateway.VerdictGateway;
+import io.twinsite.server.gateway.Gateways;
 import io.twinsite.server.node.NodeServices;
 import io.twinsite.server.security.Authenticator;
 import io.twinsite.server.security.ConnectionLimiter;
@@ -41,11 +41,12 @@ public final class KvChannelInitializer extends ChannelInitializer<Channel> {
     /** Creates the initializer of a node whose shards run on {@code shardLoops}, in shard order. */
     public KvChannelInitializer(
             NodeServices services,
-            VerdictGateway verdicts,
+            Gateways gateways,
             ManifestSource manifests,
             List<? extends EventExecutor> shardLoops) {
         this(
-                new NodeBackend(services, verdicts, manifests, shardLoops),
+                new NodeBackend(
+                        services, gateways.verdicts(), manifests, new DcpBackend(services, gateways), shardLoops),
                 services.authenticator(),
                 services.createClientPortTls(),
                 KvLimits.createDefaultBudget());

@@ -22,6 +22,7 @@ import io.twinsite.server.security.Permission;
 import io.twinsite.server.security.Principal;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
 
     private final Channel channel;
     private final KvSession session;
+    private final KvBackend backend;
     private final BufferBudget.Account account;
     private final ConnectionLimiter.Permit permit;
     private final ResponseWriter writer;
@@ -52,6 +54,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     private long frameCount;
     private boolean corrupt;
     private boolean isAnonymous = true;
+    private volatile @Nullable DcpProducer dcpProducer;
 
     KvConnection(
             Channel channel,
@@ -64,6 +67,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
         this.permit = permit;
         this.channel = channel;
         this.session = session;
+        this.backend = backend;
         account = budget.openAccount();
         writer = new ResponseWriter(channel, account, loop.flusher());
         notifier = new ClusterMapNotifier(channel, session, maps, writer);
@@ -73,7 +77,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     }
 
     boolean hasUnsentResponses() {
-        return writer.hasUnsentBytes();
+        return dcpProducer == null && writer.hasUnsentBytes();
     }
 
     ClusterMapNotifier getNotifier() {
@@ -117,6 +121,9 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ConnectionLimiter.Revocation && permit.isRevoked()) {
             session.clearPrincipal();
+            if (dcpProducer != null) {
+                dcpProducer.stopProducer();
+            }
             closeAfterDelay();
         }
     }
@@ -125,6 +132,10 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (channel.isWritable()) {
             writer.updateAutoRead();
+            if (dcpProducer != null) {
+                // A push is skipped while the socket is full, and a DCP client does not poll.
+                notifier.notifyClient();
+            }
         }
     }
 
@@ -143,6 +154,8 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     public boolean tryConsumeFrame(ByteBuf input) {
         return session.isAuthenticated()
                 && session.isBucketSelected()
+                && session.isUnordered()
+                && dcpProducer == null
                 && !notifier.isRedirectDue()
                 && channel.isOpen()
                 && smallWriteDecoder.tryConsumeFrame(input, session.requirePrincipal());
@@ -150,6 +163,10 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
 
     @Override
     public boolean admitFrame(KvHeader header) {
+        if (dcpProducer != null && header.magic() == KvMagic.RESPONSE) {
+            // The answer to a DCP no-op.
+            return false;
+        }
         if (header.magic() != KvMagic.REQUEST && header.magic() != KvMagic.FRAMED_REQUEST) {
             throw new MalformedDataException("frame is not a request: magic=0x%02x".formatted(header.magic()));
         }
@@ -216,7 +233,15 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     }
 
     private void routeFrame(KvFrame frame, ReplyFactory reply) {
-        if (RequestDecoder.isDocumentCommand(frame.opcode())) {
+        if (dcpProducer != null && frame.opcode() != KvOpcode.GET_CLUSTER_CONFIG) {
+            dcpProducer.acceptFrame(frame);
+        } else if (frame.opcode() == DcpOpcode.OPEN) {
+            RequestDecoder.requirePermission(session.requirePrincipal(), Permission.READ);
+            session.requireBucket();
+            var settings = DcpSettings.fromOpenRequest(frame, session);
+            dcpProducer = DcpProducer.startProducer(backend, channel, account, writer, notifier, settings);
+            writer.sendFrame(reply.createResponse(KvStatus.SUCCESS));
+        } else if (RequestDecoder.isDocumentCommand(frame.opcode())) {
             handleDocumentCommand(frame, reply);
         } else if (CollectionCommands.isCollectionCommand(frame.opcode())) {
             RequestDecoder.requirePermission(session.requirePrincipal(), Permission.READ);
@@ -237,6 +262,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     private void handleDocumentCommand(KvFrame frame, ReplyFactory reply) {
         Principal principal = session.requirePrincipal();
         session.requireBucket();
+        session.requireUnordered();
         if (notifier.isRedirectDue()) {
             writer.sendFrame(notifier.createRedirect(reply));
             return;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection's handshake: feature negotiation, authentication and bucket selection. */
 final class KvSession {
+    private static final String PROTOCOL_VERSION = "7.2.0-twinsite";
     private static final String PLAIN_MECHANISM = "PLAIN";
     private static final Set<Integer> SUPPORTED_FEATURES = Set.of(
             KvFeature.MUTATION_TOKENS,
@@ -55,6 +56,7 @@ final class KvSession {
     KvFrame answerCommand(KvFrame request, ReplyFactory reply) {
         return switch (request.opcode()) {
             case KvOpcode.NOOP -> reply.createResponse(KvStatus.SUCCESS);
+            case KvOpcode.VERSION -> reply.createResponse(KvStatus.SUCCESS, PROTOCOL_VERSION.getBytes(UTF_8));
             case KvOpcode.HELLO -> {
                 byte[] acceptedFeatures = negotiateFeatures(request.value());
                 responseOptions = new ResponseOptions(
@@ -114,6 +116,21 @@ final class KvSession {
     void requireBucket() {
         if (!bucketSelected) {
             throw new RefusedException(KvStatus.NO_BUCKET, "no bucket is selected: expected=" + bucket);
+        }
+    }
+
+    /** Returns whether the client accepts responses in any order. DCP clients do not. */
+    boolean isUnordered() {
+        return hasFeature(KvFeature.UNORDERED_EXECUTION);
+    }
+
+    /** A client that matches responses by position would attribute them to the wrong document commands. */
+    void requireUnordered() {
+        if (!isUnordered()) {
+            throw new RefusedException(
+                    KvStatus.NOT_SUPPORTED,
+                    "HELLO must negotiate unordered execution: feature=0x%02x"
+                            .formatted(KvFeature.UNORDERED_EXECUTION));
         }
     }
 
@@ -190,13 +207,6 @@ final class KvSession {
         if (!name.equals(bucket)) {
             throw new RefusedException(
                     KvStatus.NO_ACCESS, "bucket does not exist: bucket=%s, expected=%s".formatted(name, bucket));
-        }
-        // A client that matches responses by position would attribute them to the wrong requests.
-        if (!hasFeature(KvFeature.UNORDERED_EXECUTION)) {
-            throw new RefusedException(
-                    KvStatus.NOT_SUPPORTED,
-                    "HELLO must negotiate unordered execution: feature=0x%02x"
-                            .formatted(KvFeature.UNORDERED_EXECUTION));
         }
         bucketSelected = true;
     }

@@ -29,6 +29,7 @@ record NodeBackend(
         NodeServices services,
         VerdictGateway verdicts,
         ManifestSource manifests,
+        DcpBackend dcp,
         List<? extends EventExecutor> shardLoops,
         Semaphore verdictPermits)
         implements KvBackend {
@@ -44,8 +45,9 @@ record NodeBackend(
             NodeServices services,
             VerdictGateway verdicts,
             ManifestSource manifests,
+            DcpBackend dcp,
             List<? extends EventExecutor> shardLoops) {
-        this(services, verdicts, manifests, shardLoops, new Semaphore(MAX_VERDICT_QUERY_COUNT));
+        this(services, verdicts, manifests, dcp, shardLoops, new Semaphore(MAX_VERDICT_QUERY_COUNT));
     }
 
     @Override
@@ -56,6 +58,11 @@ record NodeBackend(
     @Override
     public ManifestSource getManifests() {
         return manifests;
+    }
+
+    @Override
+    public DcpBackend getDcpBackend() {
+        return dcp;
     }
 
     @Override

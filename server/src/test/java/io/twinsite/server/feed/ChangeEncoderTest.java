@@ -97,7 +97,7 @@ class ChangeEncoderTest {
     private static List<String> encodeLines(Set<Change.Kind> kinds, List<ChangeRun> runs) {
         ByteBuf output = Unpooled.buffer();
         var page = new ChangePage(runs, ChangeCursor.ofSequence(77), false);
-        new ChangeEncoder(kinds).writePage(output, 1023, ChangeCursor.START, page);
+        new ChangeEncoder(kinds, Set.of()).writePage(output, 1023, ChangeCursor.START, page);
         return output.toString(UTF_8).lines().toList();
     }
 }

@@ -30,7 +30,7 @@ class FeedSessionTest implements Feed<ChangePage> {
     @Test
     void deliversEveryPartitionWhileStalledClientsHoldMostOfTheBudget() {
         Set<Integer> partitions = IntStream.range(0, 64).boxed().collect(Collectors.toSet());
-        var request = new FeedRequest(partitions, Set.of(), Map.of(), Map.of(), false, false, Duration.ZERO);
+        var request = new FeedRequest(partitions, Set.of(), Set.of(), Map.of(), Map.of(), false, false, Duration.ZERO);
         var budget = ReadBudget.createHeapShare("tests", 1 << 20);
 
         try (var stalled = budget.openReservation(Duration.ZERO);
@@ -47,7 +47,7 @@ class FeedSessionTest implements Feed<ChangePage> {
     void readsFollowedPartitionFromConfirmedLeaderUntilItsCursorIsValidated() {
         Set<Integer> partitions = Set.of(0, 1);
         var cursors = Map.of(1, ChangeCursor.ofSequence(7));
-        var request = new FeedRequest(partitions, Set.of(), cursors, Map.of(), false, true, Duration.ZERO);
+        var request = new FeedRequest(partitions, Set.of(), Set.of(), cursors, Map.of(), false, true, Duration.ZERO);
         leaderlessPartitions = List.of(1);
 
         try (var session = new FeedSession<>(this, request, partitions, ReadBudget.createHeapShare("tests", 1 << 20))) {

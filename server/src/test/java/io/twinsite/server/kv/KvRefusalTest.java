@@ -69,10 +69,8 @@ class KvRefusalTest {
     void refusesClientThatExpectsOrderedResponses() {
         client.performHandshake(Role.ADMIN).callServer(KvOpcode.HELLO, "", NO_BYTES);
 
-        assertError(
-                client.callServer(KvOpcode.SELECT_BUCKET, ClusterFile.DEFAULT_BUCKET, NO_BYTES),
-                KvStatus.NOT_SUPPORTED,
-                "feature=0x0e");
+        assertError(client.callServer(client.createGet()), KvStatus.NOT_SUPPORTED, "feature=0x0e");
+        assertError(client.callServer(client.createUpsert(1)), KvStatus.NOT_SUPPORTED, "feature=0x0e");
     }
 
     @Test

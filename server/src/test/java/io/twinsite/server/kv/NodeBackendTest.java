@@ -40,7 +40,7 @@ class NodeBackendTest {
                                 .map(name -> new Member(NodeName.parse(name), name, 1, 2, 3, name, null, true))
                                 .toList(),
                         List.of());
-        byte[] config = new NodeBackend(services, null, null, List.of())
+        byte[] config = new NodeBackend(services, null, null, null, List.of())
                 .createClusterMap()
                 .encodeBucketConfig("shipments");
         return ClusterMap.parseJson(config).nodes().stream()

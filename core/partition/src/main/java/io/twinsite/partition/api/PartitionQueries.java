@@ -5,6 +5,8 @@ import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.partition.compression.BodyDecoder;
+import io.twinsite.storage.DocumentPage;
+import io.twinsite.storage.NotResidentException;
 import io.twinsite.storage.RecordVisitor;
 import java.util.List;
 import java.util.function.Predicate;
@@ -69,6 +71,21 @@ public interface PartitionQueries {
 
     /** A cursor beyond the feed's end has expired, unless this replica {@code mayBeStale}: it then gets an empty page. */
     ChangePage readChanges(ChangeCursor cursor, int limit, boolean mayBeStale);
+
+    FailoverLog getFailoverLog();
+
+    /** Restarts the retention period of the changes from {@code sequence} on. */
+    void extendChangeRetention(long sequence);
+
+    /** Returns the document or tombstone, with empty content if it has changed after {@code changeSequence}. */
+    @Nullable
+    Document readChangedDocument(Key key, long changeSequence);
+
+    /** Starts to load the documents of {@code keys}, and returns a miss that also waits for them. */
+    NotResidentException prefetchDocuments(List<Key> keys, NotResidentException miss);
+
+    /** See {@link io.twinsite.storage.DocumentTable#scanMetadata}. Throws at a lost document. */
+    DocumentPage scanMetadata(long position, int limit);
 
     LockStatus getLockStatus(Key key);
 

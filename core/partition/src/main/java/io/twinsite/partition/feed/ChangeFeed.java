@@ -11,6 +11,7 @@ import io.twinsite.partition.api.Change;
 import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.ChangePage;
 import io.twinsite.partition.api.ChangeRun;
+import io.twinsite.partition.api.FailoverLog;
 import io.twinsite.partition.loss.LostDocuments;
 import io.twinsite.storage.ChangeLog;
 import io.twinsite.storage.DocumentTable;
@@ -132,6 +133,15 @@ public final class ChangeFeed {
         }
         ChangePage page = readRetainedPage(cursor, limit, feedId);
         return page == null ? null : new ChangePage(page.runs(), feedId.stampCursor(page.nextCursor()), page.hasMore());
+    }
+
+    public FailoverLog getFailoverLog(FeedId feedId) {
+        return new FailoverLog(feedId.listBranches(), log.getFirstSequence(), log.getLastSequence(), removedSequence);
+    }
+
+    /** See {@link ChangeLog#extendRetention}. */
+    public void extendRetention(long sequence) {
+        log.extendRetention(sequence);
     }
 
     /** See {@link ChangeLog#containsVersion}. */

@@ -2,6 +2,11 @@ package io.twinsite.partition.feed;
 
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 
@@ -19,12 +24,40 @@ public final class FeedEpochs {
 
     private final TreeMap<Long, Long> idsByStartSequence = new TreeMap<>();
 
+    /** The epochs that issued no sequence. A DCP client holds the ID of the latest epoch, whatever its sequence. */
+    private final Deque<Epoch> emptyEpochs = new ArrayDeque<>(0);
+
+    record Epoch(long startSequence, long id) {}
+
     /** Starts an epoch that issues the sequences after {@code lastSequence}. */
     public void addEpoch(long lastSequence, long epochId) {
-        idsByStartSequence.put(lastSequence, epochId);
+        Long replacedId = idsByStartSequence.put(lastSequence, epochId);
+        if (replacedId != null) {
+            emptyEpochs.addLast(new Epoch(lastSequence, replacedId));
+        }
         if (idsByStartSequence.size() > MAX_EPOCH_COUNT) {
             idsByStartSequence.pollFirstEntry();
         }
+        while (emptyEpochs.size() > MAX_EPOCH_COUNT
+                || (!emptyEpochs.isEmpty() && emptyEpochs.getFirst().startSequence() < idsByStartSequence.firstKey())) {
+            emptyEpochs.removeFirst();
+        }
+    }
+
+    /** Returns the epochs from the oldest on. The time before the first one is epoch 0, unless others may have expired since. */
+    List<Epoch> listEpochs() {
+        List<Epoch> epochs = listStoredEpochs();
+        if (idsByStartSequence.size() < MAX_EPOCH_COUNT) {
+            epochs.addFirst(new Epoch(0, 0));
+        }
+        return epochs;
+    }
+
+    private List<Epoch> listStoredEpochs() {
+        var epochs = new ArrayList<>(emptyEpochs);
+        idsByStartSequence.forEach((sequence, epochId) -> epochs.add(new Epoch(sequence, epochId)));
+        epochs.sort(Comparator.comparingLong(Epoch::startSequence));
+        return epochs;
     }
 
     /** Returns the ID of the epoch that issues {@code sequence}, or 0. */
@@ -41,16 +74,18 @@ public final class FeedEpochs {
     /** Replaces the epochs. A {@code reader} without remaining bytes holds none. */
     public void readFrom(ByteReader reader) {
         idsByStartSequence.clear();
+        emptyEpochs.clear();
         for (int count = reader.hasRemaining() ? reader.readVarInt() : 0; count > 0; count--) {
             addEpoch(reader.readVarLong(), reader.readVarLong());
         }
     }
 
     public void writeTo(ByteWriter writer) {
-        writer.writeVarLong(idsByStartSequence.size());
-        idsByStartSequence.forEach((sequence, epochId) -> {
-            writer.writeVarLong(sequence);
-            writer.writeVarLong(epochId);
-        });
+        List<Epoch> epochs = listStoredEpochs();
+        writer.writeVarLong(epochs.size());
+        for (Epoch epoch : epochs) {
+            writer.writeVarLong(epoch.startSequence());
+            writer.writeVarLong(epoch.id());
+        }
     }
 }

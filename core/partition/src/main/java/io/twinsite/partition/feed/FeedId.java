@@ -2,6 +2,8 @@ package io.twinsite.partition.feed;
 
 import io.twinsite.model.StreamOffer;
 import io.twinsite.partition.api.ChangeCursor;
+import io.twinsite.partition.api.FailoverLog;
+import java.util.List;
 
 /**
  * Identifies the history in which a partition's feeds have issued their sequences. The stream ID alone repeats after both
@@ -11,6 +13,9 @@ import io.twinsite.partition.api.ChangeCursor;
  */
 public record FeedId(long streamId, long historyId, FeedEpochs epochs) {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    /** Keeps a branch's ID from being 0, which a DCP client sends if it has none. */
+    private static final long BRANCH_FLAG = 1L << 62;
 
     // A cursor's ID has 60 bits. A replaced stream's generation needs only the 12 below its history's tag.
     private static final int TAG_SHIFT = 44;
@@ -22,7 +27,18 @@ public record FeedId(long streamId, long historyId, FeedEpochs epochs) {
     }
 
     long getCursorId(long sequence) {
-        return streamId ^ epochs.getEpochId(sequence) ^ getHistoryHash() ^ (isStreamReplaced() ? getHistoryTag() : 0);
+        return mixEpochId(epochs.getEpochId(sequence));
+    }
+
+    /** Returns one branch for each epoch, newest first. */
+    List<FailoverLog.Branch> listBranches() {
+        return epochs.listEpochs().reversed().stream()
+                .map(epoch -> new FailoverLog.Branch(BRANCH_FLAG | mixEpochId(epoch.id()), epoch.startSequence()))
+                .toList();
+    }
+
+    private long mixEpochId(long epochId) {
+        return streamId ^ epochId ^ getHistoryHash() ^ (isStreamReplaced() ? getHistoryTag() : 0);
     }
 
     /** Returns whether a later leader may have issued {@code cursor}, in an epoch that starts from {@code lastSequence} on. */

@@ -41,6 +41,7 @@ public final class Invariants implements Invariant {
                 new Convergence(cluster, history),
                 new ClockCorrection(cluster, history),
                 new FeedCopies(cluster, history),
+                new StreamCopies(cluster, history),
                 new ConflictFeeds(cluster, history),
                 new RecoveryReads(cluster.getScheduler(), history),
                 recoveryRecords,
