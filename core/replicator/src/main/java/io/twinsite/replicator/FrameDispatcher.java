@@ -85,7 +85,7 @@ final class FrameDispatcher {
         this.workQueue = workQueue;
     }
 
-    void enqueueFrame(Link link, byte[] buffer, int offset, int length) {
+    void enqueueFrame(Link link, byte[] buffer, int offset, int length, long nowNanos) {
         var reader = new ByteReader(buffer, offset, length);
         var header = FrameHeader.readFrom(reader);
         LinkQueue queue = queuesByLink.computeIfAbsent(link, _ -> new LinkQueue());
@@ -100,12 +100,8 @@ final class FrameDispatcher {
                         "partition must be in [0, partitionCount): partition=%d, partitionCount=%d"
                                 .formatted(streamMessage.partition(), partitionCount));
             }
-            if (message instanceof Message.Ping ping) {
-                link.recordRemoteRate(ping);
-            }
         }
-        // A queue in this direction must not close the window of the other.
-        link.recordConfirmation(header.confirmedFrameNumber());
+        handleArrival(link, header, messages, nowNanos);
         if (queue.isEmpty()) {
             activeQueues.add(queue);
         }
@@ -136,6 +132,21 @@ final class FrameDispatcher {
 
     boolean hasDeliverableMessage() {
         return !activeQueues.isEmpty() && activeQueues.stream().anyMatch(this::canDeliverNextMessage);
+    }
+
+    // A queue in this direction must not delay the other: neither its window, its trims nor its measured lag.
+    private void handleArrival(Link link, FrameHeader header, List<Message> messages, long nowNanos) {
+        link.recordConfirmation(header.confirmedFrameNumber());
+        boolean mayWait = !activeQueues.isEmpty() && link.followsAcceptedFrames(header);
+        for (Message message : messages) {
+            switch (message) {
+                case Message.Ping ping -> link.handlePing(ping);
+                case Message.Pong pong -> link.handlePong(pong);
+                case Message.Acknowledgement acknowledgement
+                when mayWait -> sender.previewAcknowledgement(link, acknowledgement, nowNanos);
+                default -> {}
+            }
+        }
     }
 
     /** Returns whether the frame is finished. */
@@ -220,8 +231,7 @@ final class FrameDispatcher {
         switch (message) {
             case Message.ToTarget toTarget -> insertMessages(queue, receiver.handleMessage(link, toTarget, nowNanos));
             case Message.ToSource toSource -> sender.handleMessage(link, toSource, nowNanos);
-            case Message.Ping ping -> link.handlePing(ping);
-            case Message.Pong pong -> link.handlePong(pong);
+            case Message.Ping _, Message.Pong _ -> {}
         }
     }
 

@@ -13,10 +13,11 @@ import io.twinsite.replicator.api.ReplicatorStatus;
 import io.twinsite.replicator.api.TargetStore;
 import io.twinsite.replicator.link.Link;
 import io.twinsite.replicator.link.LinkTable;
-import io.twinsite.replicator.receiver.InboundPacer;
+import io.twinsite.replicator.receiver.MessageAdmission;
 import io.twinsite.replicator.receiver.Receiver;
 import io.twinsite.replicator.sender.Sender;
 import io.twinsite.replicator.wire.SectionCompressor;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
 import io.twinsite.scheduler.WorkQueue;
@@ -38,7 +39,7 @@ public final class Replicator implements AutoCloseable {
     private final LinkTransport transport;
     private final SectionCompressor compressor = new SectionCompressor();
     private final ByteWriter frame = new ByteWriter();
-    private final InboundPacer pacer;
+    private final MessageAdmission admission;
     private final LinkTable links;
     private final Sender sender;
     private final Receiver receiver;
@@ -53,6 +54,7 @@ public final class Replicator implements AutoCloseable {
     /**
      * Creates a replicator that runs no partition yet.
      *
+     * @param memory is divided among the messages of both directions
      * @param remoteLeaders maps a partition to the {@link LinkAddress} of its leader at the other site; may be stale or unknown
      */
     public Replicator(
@@ -61,17 +63,19 @@ public final class Replicator implements AutoCloseable {
             ReplicatorSettings settings,
             NodeClock clock,
             ShardScheduler scheduler,
+            MemoryBudget memory,
             RandomGenerator random,
             LinkTransport transport,
             IntUnaryOperator remoteLeaders) {
         this.acknowledgementIntervalNanos = settings.acknowledgementInterval().toNanos();
         this.clock = clock;
         this.transport = transport;
-        this.pacer = new InboundPacer(scheduler);
+        this.admission = new MessageAdmission(scheduler, memory.createChild("uncommitted", 6));
         this.links = new LinkTable(
                 localSite, random.nextInt(), settings.frameInterval().toNanos(), clock);
-        this.sender = new Sender(localSite, partitionCount, settings, clock, random, links, remoteLeaders);
-        this.receiver = new Receiver(localSite.getPeer(), partitionCount, compressor, pacer, clock);
+        this.sender = new Sender(localSite, partitionCount, settings, clock, memory, random, links, remoteLeaders);
+        this.receiver = new Receiver(
+                localSite.getPeer(), partitionCount, compressor, admission, memory.createChild("fragments", 3), clock);
         this.inboundQueue = scheduler.getQueue(WorkClass.INBOUND_STREAM);
         this.dispatcher =
                 new FrameDispatcher(localSite.getPeer(), partitionCount, compressor, sender, receiver, inboundQueue);
@@ -106,13 +110,24 @@ public final class Replicator implements AutoCloseable {
      */
     public void receive(int remoteAddress, byte[] buffer, int offset, int length) {
         recordPeerSiteFrame();
-        dispatcher.enqueueFrame(links.getLink(remoteAddress), buffer, offset, length);
-        dispatcher.dispatchMessages(clock.getMonotonicNanos());
+        long nowNanos = clock.getMonotonicNanos();
+        dispatcher.enqueueFrame(links.getLink(remoteAddress), buffer, offset, length, nowNanos);
+        dispatcher.dispatchMessages(nowNanos);
     }
 
     /** Signals that a frame of any kind has arrived from the other site. */
     public void recordPeerSiteFrame() {
         sender.recordPeerSiteFrame();
+    }
+
+    /** Signals a new connection. A heartbeat at once shows both ends whether frames were lost, so that streams resume. */
+    public void onPeerConnected(int nodeNumber) {
+        recordPeerSiteFrame();
+        for (Link link : links.getLinks()) {
+            if (LinkAddress.getNodeNumber(link.getRemoteAddress()) == nodeNumber) {
+                link.addHeartbeat(clock.getMonotonicNanos());
+            }
+        }
     }
 
     public void tick() {
@@ -131,7 +146,7 @@ public final class Replicator implements AutoCloseable {
     /** Ends a turn: applies queued frames to the target stores, then sends a bounded amount of data. */
     public void flush() {
         long nowNanos = clock.getMonotonicNanos();
-        pacer.startTurn(remoteMutationsPerSecond, nowNanos);
+        admission.startTurn(remoteMutationsPerSecond, nowNanos);
         if (receiver.hasSuspendedRange()) {
             inboundQueue.runWork(() -> receiver.continueRange(nowNanos));
         }
@@ -157,11 +172,6 @@ public final class Replicator implements AutoCloseable {
     /** Returns the sampled times from a commit to its acknowledgement by the other site. Thread-safe. */
     public LatencyHistogram getStreamLatency() {
         return sender.getStreamLatency();
-    }
-
-    /** See {@link Receiver#getFragmentBytes}. */
-    long getFragmentBytes() {
-        return receiver.getFragmentBytes();
     }
 
     public ReplicatorStatus getStatus() {

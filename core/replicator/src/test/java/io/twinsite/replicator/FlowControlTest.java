@@ -146,6 +146,50 @@ class FlowControlTest {
     }
 
     @Test
+    void acknowledgesOtherDirectionWhileBacklogWaitsForTarget() {
+        var sites = new SimulatedSites(1, 1);
+        sites.west.stores.getFirst().nearOverload = true;
+        bufferBacklog(sites, 10_000, 1_000_000);
+        sites.advanceTime(Duration.ofSeconds(1));
+
+        sites.writeRandomKeys(sites.west, 1, 1, 10);
+
+        assertThat(sites.waitUntil(() -> sites.west.stores.getFirst().getTrimmedSequence() == 1))
+                .isLessThan(Duration.ofMillis(200));
+        assertThat(sites.west.stores.getFirst().documents).hasSizeLessThan(1000);
+    }
+
+    @Test
+    void replaysBacklogQuicklyWhileOtherLoadSlowsCommits() {
+        var sites = new SimulatedSites(1, 1);
+        SlowStore target = sites.west.stores.getFirst();
+        bufferBacklog(sites, 50_000, 1_000_000);
+
+        // The commits take between 10 and 100 ms, whatever their size.
+        Duration elapsed = sites.waitUntil(() -> {
+            sites.writeRandomKeys(sites.west, 1, 1_000_000, 10);
+            target.commitsStalled = sites.nowNanos / 10_000_000 % 12 >= 2;
+            return target.getCommittedCheckpoint() == 50_000;
+        });
+
+        assertThat(elapsed).isLessThan(Duration.ofSeconds(8));
+    }
+
+    @Test
+    void resumesAtOnceAfterReconnection() {
+        var sites = new SimulatedSites(1, 1);
+        sites.advanceTime(Duration.ofSeconds(1));
+        sites.east.outgoingPath.isDisconnected = true;
+        sites.writeRandomKeys(sites.east, 1, 1, 10);
+        sites.advanceTime(Duration.ofMillis(15_050));
+
+        sites.east.outgoingPath.isDisconnected = false;
+        sites.east.replicators.getFirst().onPeerConnected(1);
+
+        assertThat(sites.waitUntil(sites::haveIdenticalDocuments)).isLessThan(Duration.ofMillis(300));
+    }
+
+    @Test
     void keepsUpWithSourceButDelaysBacklogWhileTargetIsNearOverload() {
         var sites = new SimulatedSites(1, 1);
         SlowStore target = sites.west.stores.getFirst();

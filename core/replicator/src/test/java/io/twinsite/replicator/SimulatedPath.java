@@ -12,6 +12,7 @@ final class SimulatedPath {
     long delayNanos = Duration.ofMillis(40).toNanos();
     long bytesPerSecond = 1_250_000_000;
     boolean stalled;
+    boolean isDisconnected;
     /** The probability with which a frame is lost, and separately delivered once more, late. */
     double faultProbability;
 
@@ -29,6 +30,9 @@ final class SimulatedPath {
     }
 
     void sendFrame(int frameBytes, long nowNanos, Runnable action) {
+        if (isDisconnected) {
+            return;
+        }
         sentBytes += frameBytes;
         sentFrameCount++;
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + frameBytes * 1_000_000_000L / bytesPerSecond;

@@ -6,11 +6,14 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
 import io.twinsite.replicator.api.ReplicatorStatus;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The replicators and stores of one site. A partition's store stands for all of its replicas. */
 final class SimulatedSite implements NodeClock {
@@ -24,6 +27,7 @@ final class SimulatedSite implements NodeClock {
     private final SimulatedSites sites;
     private final Site site;
     private final int[] leaders;
+    private final Map<Integer, MemoryBudget> memoryByNode = new HashMap<>();
     private final List<ShardScheduler> schedulers = new ArrayList<>();
 
     SimulatedSite(SimulatedSites sites, Site site, int nodeCount, int partitionCount) {
@@ -70,6 +74,15 @@ final class SimulatedSite implements NodeClock {
         return replicators.getFirst().getStatus();
     }
 
+    /** Returns the size of the fragments whose messages the first node has not delivered. */
+    long getFragmentBytes() {
+        return memoryByNode.get(1).listDescendants().stream()
+                .filter(budget -> budget.getPath().equals("stream/fragments"))
+                .findFirst()
+                .orElseThrow()
+                .getUsedBytes();
+    }
+
     void moveLeader(int partition, int node) {
         replicators.get(leaders[partition] - 1).stopPartition(partition);
         leaders[partition] = node;
@@ -108,12 +121,15 @@ final class SimulatedSite implements NodeClock {
     }
 
     private Replicator createReplicator(int node) {
+        var memory = MemoryBudget.createRoot("stream", 256 << 20);
+        memoryByNode.put(node, memory);
         return new Replicator(
                 site,
                 leaders.length,
                 sites.settings,
                 this,
                 schedulers.get(node - 1),
+                memory,
                 sites.random,
                 (remoteNode, buffer, length) -> {
                     byte[] frame = Arrays.copyOf(buffer, length);

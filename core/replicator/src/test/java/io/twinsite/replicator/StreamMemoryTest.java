@@ -34,19 +34,18 @@ class StreamMemoryTest {
     @Test
     void completesOldestMessageWhenFragmentsOfManySourcesExceedBudget() {
         var sites = createSitesWithOneTarget(8, 8);
-        var target = sites.west.replicators.getFirst();
         sites.east.outgoingPath.bytesPerSecond = 50_000_000;
         writeToEach(sites, sites.east.stores, Limits.MAX_BODY_BYTES);
 
         Duration elapsed = sites.waitUntil(() -> {
-            assertThat(target.getFragmentBytes()).isLessThanOrEqualTo(96 << 20);
+            assertThat(sites.west.getFragmentBytes()).isLessThanOrEqualTo(96 << 20);
             return sites.west.stores.stream().noneMatch(store -> store.documents.isEmpty());
         });
 
         // The bodies alone need 3.4 s.
         assertThat(elapsed).isLessThan(Duration.ofSeconds(8));
         sites.drainAndVerify();
-        assertThat(target.getFragmentBytes()).isZero();
+        assertThat(sites.west.getFragmentBytes()).isZero();
     }
 
     @ParameterizedTest
@@ -187,7 +186,6 @@ class StreamMemoryTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "(?s).*convergence time.*")
     void elidesAlternatingVersionsOfLargeDocumentsThatExceedOneRange() {
         assertThat(convergeAfterRewrites(1, 2, Limits.MAX_BODY_BYTES))
                 .as("convergence time")
@@ -196,6 +194,33 @@ class StreamMemoryTest {
 
     @Test
     @ExpectedFailure(messagePattern = "(?s).*convergence time.*")
+    void elidesAlternatingVersionsOfLargeDocumentsThatExceedExtendedRange() {
+        var sites = createSitesWithOneTarget(1, 1);
+        sites.east.outgoingPath.bytesPerSecond = Limits.MAX_BODY_BYTES / 2;
+        var content = sites.createEncodedContent(Limits.MAX_BODY_BYTES);
+        for (int index = 0; index < 33; index++) {
+            sites.east.writeDocument(Key.of("manifest-" + index % 3), content);
+        }
+
+        assertThat(sites.drainAndVerify()).as("convergence time").isLessThan(Duration.ofSeconds(60));
+    }
+
+    @Test
+    void extendsNoRangeWhileTargetIsTheBottleneck() {
+        var sites = createElidingSites();
+        SlowStore target = sites.west.stores.getFirst();
+        target.maxMutationsPerCommit = 200;
+        var content = sites.createEncodedContent(300);
+        for (int index = 0; index < 40_000; index++) {
+            sites.east.writeDocument(Key.of("pallet-" + index % 5000), content);
+        }
+
+        sites.drainAndVerify();
+
+        assertThat(sites.east.getStatus().outbound().elidedCount()).isZero();
+    }
+
+    @Test
     void elidesKeysThatRepeatBeyondOneRange() {
         var sites = createSitesWithOneTarget(1, 1);
         sites.east.outgoingPath.bytesPerSecond = 1_000_000;

@@ -137,6 +137,7 @@ public final class Shard implements AutoCloseable {
                 settings.replicator(),
                 clock,
                 scheduler,
+                storeContext.getResourceLimits().getMemory().createChild("stream", 4),
                 environment.random(),
                 (address, buffer, length) -> transport.sendFrame(
                         new NodeId(site.getPeer(), LinkAddress.getNodeNumber(address)),
@@ -294,7 +295,7 @@ public final class Shard implements AutoCloseable {
     public void onPeerConnected(NodeId peer, int peerShardCount) {
         peerShards.recordShardCount(peer, peerShardCount);
         if (peer.site() != settings.self().site()) {
-            replicator.recordPeerSiteFrame();
+            replicator.onPeerConnected(peer.number());
         }
         clockExchange.sendRunningTime(peer);
         clockProber.sendRequest(peer);

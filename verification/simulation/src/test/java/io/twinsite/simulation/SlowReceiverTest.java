@@ -3,6 +3,7 @@ package io.twinsite.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Site;
+import io.twinsite.model.StreamControls;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Update;
@@ -27,7 +28,7 @@ class SlowReceiverTest {
     @Test
     @ExpectedFailure(messagePattern = "term after the range")
     void keepsLeadershipWhileReadingBurstOfFrames() {
-        Runnable healLink = scenario.cutLink();
+        setStreamPaused(true);
         var put = new Request.Write(ScenarioCluster.createKey(0), new Update.Put(0, new byte[0]), Condition.NONE);
         IntStream.range(0, 2000).forEach(_ -> scenario.executeRequest(Site.EAST, put));
         IntStream.range(0, 600).forEach(_ -> scenario.putDocument(Site.EAST, 0));
@@ -37,7 +38,7 @@ class SlowReceiverTest {
         cluster.getScheduler().runFor(Duration.ofSeconds(20));
         long expectedTerm = getTargetTerm();
 
-        healLink.run();
+        setStreamPaused(false);
         cluster.getScheduler().runFor(Duration.ofSeconds(20));
 
         assertThat(getTargetTerm()).as("term after the range").isEqualTo(expectedTerm);
@@ -62,6 +63,17 @@ class SlowReceiverTest {
         cluster.getScheduler().runFor(Duration.ofSeconds(20));
 
         assertThat(getTargetTerm()).as("term after the requests").isEqualTo(expectedTerm);
+    }
+
+    // After a cut of the link, the congestion window would start from its minimum.
+    private void setStreamPaused(boolean isPaused) {
+        var group = cluster.getGroup(Site.EAST, ScenarioCluster.createKey(0));
+        var leader = cluster.findLeader(group).orElseThrow();
+        var controls = new StreamControls(isPaused, StreamControls.UNLIMITED);
+        leader.process()
+                .deliverInput(
+                        group.partition(),
+                        _ -> leader.partition().getOutboundStream().setControls(controls, () -> {}));
     }
 
     private long getTargetTerm() {

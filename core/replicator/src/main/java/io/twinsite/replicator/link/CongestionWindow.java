@@ -64,7 +64,8 @@ final class CongestionWindow {
         if (newest == null) {
             return;
         }
-        recordRoundTrip(nowNanos - newest.sentNanos());
+        recordPathRoundTrip(nowNanos - newest.sentNanos());
+        roundMinimumNanos = Math.min(roundMinimumNanos, nowNanos - newest.sentNanos());
         if (newest.sentNanos() >= roundStartNanos) {
             resizeWindow(roundMinimumNanos);
             roundMinimumNanos = Long.MAX_VALUE;
@@ -82,9 +83,8 @@ final class CongestionWindow {
         }
     }
 
-    void recordRoundTrip(long roundTripNanos) {
+    void recordPathRoundTrip(long roundTripNanos) {
         baseRoundTripNanos = Math.min(baseRoundTripNanos, roundTripNanos);
-        roundMinimumNanos = Math.min(roundMinimumNanos, roundTripNanos);
     }
 
     private void resizeWindow(long roundTripNanos) {

@@ -30,6 +30,15 @@ public final class Link {
     /** A link that has sent no data for this many frame intervals is idle, and sends acknowledgements by themselves. */
     private static final int IDLE_INTERVAL_COUNT = 3;
 
+    /** A heartbeat that takes this much longer than the fastest one has passed a queue on the path. */
+    private static final long MIN_PATH_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A link that has been congested since its creation has seen no faster heartbeat. */
+    private static final long MAX_PATH_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** A path counts as congested until this many heartbeats in a row have passed no queue. */
+    private static final int UNCONGESTED_HEARTBEAT_COUNT = 4;
+
     /** What the owner must do with an arriving frame. */
     public enum Arrival {
         /** Deliver its messages. */
@@ -56,6 +65,8 @@ public final class Link {
     private long lastConfirmedNanos;
     private long nextHeartbeatNanos;
     private long roundTripNanos;
+    private long minRoundTripNanos = MAX_PATH_ROUND_TRIP_NANOS;
+    private long fastHeartbeatCount = UNCONGESTED_HEARTBEAT_COUNT;
     private long sentBytes;
     private long receivedBytes;
     private long confirmedReceivedBytes;
@@ -157,6 +168,13 @@ public final class Link {
         return lossDetected || resetByPeer ? Arrival.AFTER_RESET : Arrival.IN_ORDER;
     }
 
+    /** Returns whether a frame that has just arrived continues the accepted ones, apart from those between them. */
+    public boolean followsAcceptedFrames(FrameHeader header) {
+        return header.bootId() == lastReceived.bootId()
+                && header.epoch() == lastReceived.epoch()
+                && header.frameNumber() > lastReceived.frameNumber();
+    }
+
     /** Frees the window up to {@code frameNumber}, unless that number refers to this node's previous boot. */
     public void recordConfirmation(long frameNumber) {
         if (frameNumber > confirmedFrameNumber && frameNumber <= sentFrameNumber) {
@@ -198,22 +216,28 @@ public final class Link {
         return nowNanos - lastPingNanos > STALL_TIMEOUT_NANOS ? 0 : remoteMutationsPerSecond;
     }
 
-    public void recordRemoteRate(Message.Ping ping) {
+    /** Call it on arrival, so that the round trip omits the time for which frames wait for their target. */
+    public void handlePing(Message.Ping ping) {
         remoteMutationsPerSecond = ping.mutationsPerSecond();
         lastPingNanos = clock.getMonotonicNanos();
-    }
-
-    public void handlePing(Message.Ping ping) {
         addMessage(new Message.Pong(ping, clock.getWallMillis()));
     }
 
     public void handlePong(Message.Pong pong) {
-        if (pong.ping().bootId() == bootId) {
-            roundTripNanos = clock.getMonotonicNanos() - pong.ping().sentNanos();
-            window.recordRoundTrip(roundTripNanos);
-            skewEstimator.recordSample(
-                    pong.wallMillis(), clock.getWallMillis(), TimeUnit.NANOSECONDS.toMillis(roundTripNanos));
+        if (pong.ping().bootId() != bootId) {
+            return;
         }
+        roundTripNanos = clock.getMonotonicNanos() - pong.ping().sentNanos();
+        minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
+        fastHeartbeatCount = roundTripNanos > minRoundTripNanos + MIN_PATH_QUEUE_NANOS ? 0 : fastHeartbeatCount + 1;
+        window.recordPathRoundTrip(roundTripNanos);
+        skewEstimator.recordSample(
+                pong.wallMillis(), clock.getWallMillis(), TimeUnit.NANOSECONDS.toMillis(roundTripNanos));
+    }
+
+    /** Returns whether frames have lately queued between the sites, rather than for their target. */
+    public boolean isPathCongested() {
+        return fastHeartbeatCount < UNCONGESTED_HEARTBEAT_COUNT;
     }
 
     /** Returns whether either direction has stopped delivering frames. */
@@ -238,7 +262,7 @@ public final class Link {
                 epoch);
     }
 
-    private void addHeartbeat(long nowNanos) {
+    public void addHeartbeat(long nowNanos) {
         addMessage(new Message.Ping(bootId, nowNanos, appendedPerSecond));
         nextHeartbeatNanos = nowNanos + HEARTBEAT_INTERVAL_NANOS;
     }

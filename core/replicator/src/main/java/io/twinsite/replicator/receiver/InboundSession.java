@@ -20,10 +20,15 @@ final class InboundSession {
     final Link link;
     final TargetStore target;
     final BodyFetcher bodyFetcher;
-    InboundPacer.@Nullable PendingBatch timedOutBatch;
+    MessageAdmission.@Nullable PendingBatch timedOutBatch;
 
-    /** The cost of the session's messages that the {@link CommitBudget} has not counted yet. */
+    /** The cost of the session's messages that {@link MessageAdmission} has not reserved yet. */
     long unchargedBytes;
+
+    /** The size of the fragments whose message is not yet delivered. */
+    long fragmentBytes;
+
+    long lastFragmentNanos;
 
     private final FragmentAssembler assembler = new FragmentAssembler();
     private boolean established;

@@ -11,9 +11,12 @@ import io.twinsite.replicator.link.Link;
 import io.twinsite.replicator.wire.DecodedPayload;
 import io.twinsite.replicator.wire.Message;
 import io.twinsite.replicator.wire.SectionCompressor;
+import io.twinsite.scheduler.MemoryBudget;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,9 @@ public final class Receiver {
     /** A batch continues in a later turn after this time, so that a slow shard keeps its leaderships. */
     private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A message without a fragment for this long is dropped first, because its source may be gone. */
+    private static final long FRAGMENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final Site sourceSite;
     private final NodeClock clock;
     private final SectionCompressor compressor;
@@ -29,19 +35,27 @@ public final class Receiver {
     private final @Nullable TargetStore[] targets;
     private final @Nullable InboundSession[] sessions;
     private final BitSet unacknowledgedPartitions = new BitSet();
-    private final InboundPacer pacer;
-    private final AssemblyBudget assemblyBudget = new AssemblyBudget();
-    private final CommitBudget commitBudget = new CommitBudget();
+    private final MessageAdmission admission;
+    private final MemoryBudget fragmentMemory;
+
+    /** The sessions that hold fragments, from a message's first one until its delivery, in the order of those. */
+    private final SequencedSet<InboundSession> assemblingSessions = new LinkedHashSet<>();
 
     /** The range that continues in the next turn. It ends even if its session is closed meanwhile. */
     private @Nullable BatchResolution suspendedRange;
 
     public Receiver(
-            Site sourceSite, int partitionCount, SectionCompressor compressor, InboundPacer pacer, NodeClock clock) {
+            Site sourceSite,
+            int partitionCount,
+            SectionCompressor compressor,
+            MessageAdmission admission,
+            MemoryBudget fragmentMemory,
+            NodeClock clock) {
+        this.fragmentMemory = fragmentMemory;
         this.clock = clock;
         this.sourceSite = sourceSite;
         this.compressor = compressor;
-        this.pacer = pacer;
+        this.admission = admission;
         this.targets = new TargetStore[partitionCount];
         this.sessions = new InboundSession[partitionCount];
     }
@@ -76,12 +90,7 @@ public final class Receiver {
             return false;
         }
         InboundSession session = sessions[message.partition()];
-        return session == null || (pacer.canDeliver(session.target, message) && hasMemory(session, message));
-    }
-
-    /** Returns the size of the fragments whose messages are not yet delivered. */
-    public long getFragmentBytes() {
-        return assemblyBudget.getUsedBytes();
+        return session == null || (admission.canDeliver(session.target, message) && hasMemory(session, message));
     }
 
     /** Starts loading the documents of {@code messages}, and returns the number of calls that {@code onLoaded} will get. */
@@ -117,7 +126,7 @@ public final class Receiver {
         if (message instanceof Message.Fragment fragment) {
             return handleFragment(session, fragment, nowNanos);
         }
-        assemblyBudget.releaseMessage(session);
+        releaseFragments(session);
         long initialBytes = session.target.getPendingBytes();
         List<Message> remainder = handleData(session, message, nowNanos);
         chargeCost(session, session.target.getPendingBytes() - initialBytes);
@@ -171,23 +180,25 @@ public final class Receiver {
             case Message.Bodies bodies -> MutationRanges.sumSizeBytes(bodies.mutations());
             default -> 0;
         };
-        if (sizeBytes == 0 || commitBudget.tryAdmitMessage(session, sizeBytes)) {
+        if (sizeBytes == 0 || admission.tryAdmitMessage(session, sizeBytes)) {
             return true;
         }
         // The message will be dropped, and must not hold back its link while a full disk prevents commits.
         boolean isClosing = isClosing(session, message);
         if (isClosing) {
-            commitBudget.cancelWait(session);
+            admission.cancelWait(session);
         }
         return isClosing;
     }
 
     private List<Message> handleFragment(InboundSession session, Message.Fragment fragment, long nowNanos) {
-        assemblyBudget.addFragment(session, fragment.bytes().length, nowNanos);
-        for (var excess = assemblyBudget.findSessionToClose(nowNanos);
-                excess != null;
-                excess = assemblyBudget.findSessionToClose(nowNanos)) {
-            closeSession(excess.partition);
+        assemblingSessions.add(session);
+        session.fragmentBytes += fragment.bytes().length;
+        session.lastFragmentNanos = nowNanos;
+        fragmentMemory.reserveBytes(fragment.bytes().length);
+        // A fragment cannot wait for memory, because the rest of an older message may follow it on the link.
+        while (!fragmentMemory.hasCapacity() && assemblingSessions.size() > 1) {
+            closeSession(selectSessionToDrop(nowNanos).partition);
         }
         byte[] payload = sessions[session.partition] == session ? session.appendFragment(fragment) : null;
         if (payload == null) {
@@ -204,13 +215,29 @@ public final class Receiver {
         return messages;
     }
 
+    /** The oldest message always completes, unless it has timed out. The source of a dropped one sends it again. */
+    private InboundSession selectSessionToDrop(long nowNanos) {
+        return assemblingSessions.reversed().stream()
+                .filter(session ->
+                        session.isAwaitingFragment() && nowNanos - session.lastFragmentNanos > FRAGMENT_TIMEOUT_NANOS)
+                .findFirst()
+                .orElseGet(assemblingSessions::getLast);
+    }
+
+    private void releaseFragments(InboundSession session) {
+        if (assemblingSessions.remove(session)) {
+            fragmentMemory.releaseBytes(session.fragmentBytes);
+            session.fragmentBytes = 0;
+        }
+    }
+
     private List<Message> handleData(InboundSession session, Message message, long nowNanos) {
         if (message instanceof Message.Batch batch) {
             session.requireNoGap(batch);
             return resolveBatch(
-                    new BatchResolution(session, batch, commitBudget.getAllowanceBytes(batch.sizeBytes())), nowNanos);
+                    new BatchResolution(session, batch, admission.getAllowanceBytes(batch.sizeBytes())), nowNanos);
         } else if (message instanceof Message.Bodies bodies) {
-            pacer.chargeMutations(bodies.mutations().size());
+            admission.chargeMutations(bodies.mutations().size());
             session.bodyFetcher.storeBodies(bodies, nowNanos);
         }
         return List.of();
@@ -219,7 +246,7 @@ public final class Receiver {
     /** Returns the rest of a batch that ends early and is no range. */
     private List<Message> resolveBatch(BatchResolution resolution, long nowNanos) {
         do {
-            pacer.chargeTimeSlice(resolution.resolveStep(resolver));
+            admission.chargeTimeSlice(resolution.resolveStep(resolver));
         } while (resolution.canContinue() && clock.getMonotonicNanos() - nowNanos < MAX_TURN_NANOS);
         if (resolution.trySuspendRange()) {
             suspendedRange = resolution;
@@ -229,16 +256,16 @@ public final class Receiver {
         List<MutationView> mutations = batch.mutations();
         int count = resolution.getResolvedCount();
         if (count == mutations.size()) {
-            pacer.recordBatch(resolution.session, batch, nowNanos);
+            admission.recordBatch(resolution.session, batch, nowNanos);
             return List.of();
         }
-        pacer.recordBatch(
+        admission.recordBatch(
                 resolution.session, new Message.Batch(batch.partition(), mutations.subList(0, count)), nowNanos);
         return List.of(new Message.Batch(batch.partition(), List.copyOf(mutations.subList(count, mutations.size()))));
     }
 
     private void chargeCost(InboundSession session, long costBytes) {
-        commitBudget.chargeBytes(session, costBytes);
+        admission.chargeMemory(session, costBytes);
         session.target.recordCost(costBytes);
     }
 
@@ -291,8 +318,8 @@ public final class Receiver {
         InboundSession session = sessions[partition];
         if (session != null) {
             session.discardFragments();
-            assemblyBudget.releaseMessage(session);
-            commitBudget.cancelWait(session);
+            releaseFragments(session);
+            admission.cancelWait(session);
         }
         sessions[partition] = null;
         unacknowledgedPartitions.clear(partition);

@@ -58,6 +58,7 @@ final class OutboundSession {
     private long reportedBranchId = StreamPosition.NO_BRANCH;
     private long sentSequence;
     private long unelidedSequence;
+    private long unextendedSequence;
     private long overdueSequence;
     private long highestSentSequence;
     private long unacknowledgedBytes;
@@ -256,7 +257,7 @@ final class OutboundSession {
             highestSentSequence = sentSequence;
             unacknowledgedBatches.add(new SentBatch(sentSequence, sizeBytes));
             unacknowledgedBytes += sizeBytes;
-            context.getBudget(sizeBytes).reserveBytes(sizeBytes);
+            context.reserveMessage(sizeBytes);
         }
         context.sentCount += batch.size();
         context.elidedCount += MutationViews.countOmittedBodies(batch);
@@ -326,7 +327,10 @@ final class OutboundSession {
         Integer entryCount = reader.isComplete(source.getLastSequence())
                 ? Integer.valueOf(0)
                 : tryRead(() -> reader.readPage(Link.FRAME_BYTES));
-        if (reader.hasLargeBodies() && !tryKeepLargeRange(reader)) {
+        if (shouldExtendRange(reader)) {
+            reader.extendRange();
+        }
+        if (reader.isLarge() && !tryKeepLargeRange(reader)) {
             return 0;
         }
         // Any other session that waits for a load keeps no part of its range, or all sessions could hold one at once.
@@ -338,8 +342,21 @@ final class OutboundSession {
             rangeReader = reader;
             return 0;
         }
+        if (reader.isExtensionIneffective()) {
+            rangeReader = null;
+            unextendedSequence = reader.getMutations().getLast().sequence();
+            return 0;
+        }
         List<Mutation> range = tryRead(() -> BatchReader.closeBatch(source, reader.getMutations()));
         return range == null ? 0 : sendRange(range, reader);
+    }
+
+    // A longer range delays its partition's local writes at the target, and gains nothing if the target is the limit.
+    private boolean shouldExtendRange(RangeReader reader) {
+        return reader.isComplete(source.getLastSequence())
+                && reader.canExtend(source.getLastSequence())
+                && reader.getFirstSequence() > unextendedSequence
+                && (link.isPathCongested() || context.limiter.isThrottled());
     }
 
     private boolean tryKeepLargeRange(RangeReader reader) {
@@ -363,7 +380,7 @@ final class OutboundSession {
 
     private boolean hasLargeRange() {
         return rangeReader != null
-                && rangeReader.hasLargeBodies()
+                && rangeReader.isLarge()
                 && hasRange()
                 && !source.getControls().paused();
     }
@@ -422,7 +439,7 @@ final class OutboundSession {
             queue.nextLargeMessageTick = Long.MAX_VALUE;
         }
         fragmentedBytes = isReserved ? 0 : sizeBytes;
-        context.getBudget(fragmentedBytes).reserveBytes(fragmentedBytes);
+        context.reserveMessage(fragmentedBytes);
         sendFragment(fragmentedMessage);
     }
 

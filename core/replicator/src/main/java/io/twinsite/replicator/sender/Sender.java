@@ -11,6 +11,7 @@ import io.twinsite.replicator.api.ReplicatorStatus.StreamState;
 import io.twinsite.replicator.link.Link;
 import io.twinsite.replicator.link.LinkTable;
 import io.twinsite.replicator.wire.Message;
+import io.twinsite.scheduler.MemoryBudget;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -37,7 +38,7 @@ public final class Sender {
     private final SenderContext context;
     private final ContactMonitor contact;
     private final LatencyHistogram streamLatency = new LatencyHistogram();
-    private final BandwidthLimiter limiter = new BandwidthLimiter();
+    private final BandwidthLimiter limiter;
     private final @Nullable StreamSender[] streams;
     private final BitSet activePartitions = new BitSet();
     private final Map<Integer, SendQueue> queuesByAddress = new HashMap<>();
@@ -49,6 +50,7 @@ public final class Sender {
             int partitionCount,
             ReplicatorSettings settings,
             NodeClock clock,
+            MemoryBudget memory,
             RandomGenerator random,
             LinkTable links,
             IntUnaryOperator remoteLeaders) {
@@ -58,8 +60,9 @@ public final class Sender {
         this.random = random;
         this.links = links;
         this.remoteLeaders = remoteLeaders;
-        this.context =
-                new SenderContext(localSite, new DrainMonitor(settings.elisionThreshold(), clock.getMonotonicNanos()));
+        this.context = new SenderContext(
+                localSite, memory, new DrainMonitor(settings.elisionThreshold(), clock.getMonotonicNanos()));
+        this.limiter = context.limiter;
         this.streams = new StreamSender[partitionCount];
     }
 
@@ -105,6 +108,15 @@ public final class Sender {
         if (stream != null) {
             activePartitions.set(message.partition());
             stream.handleMessage(link, message, nowNanos);
+        }
+    }
+
+    /** Takes an acknowledgement ahead of the messages that precede it on {@code link}. It must be passed in order too. */
+    public void previewAcknowledgement(Link link, Message.Acknowledgement acknowledgement, long nowNanos) {
+        StreamSender stream = streams[acknowledgement.partition()];
+        // During a handshake, it may belong to an earlier session.
+        if (stream != null && stream.isStreaming()) {
+            handleMessage(link, acknowledgement, nowNanos);
         }
     }
 

@@ -2,6 +2,7 @@ package io.twinsite.replicator.sender;
 
 import io.twinsite.model.MutationViews;
 import io.twinsite.model.Site;
+import io.twinsite.scheduler.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /** The accounting that all of a shard's outbound sessions share. */
@@ -10,6 +11,7 @@ final class SenderContext {
 
     final Site localSite;
     final DrainMonitor drainMonitor;
+    final BandwidthLimiter limiter = new BandwidthLimiter();
 
     /** Views the batch that a session is encoding, and is otherwise empty. */
     final MutationViews page = new MutationViews();
@@ -21,25 +23,25 @@ final class SenderContext {
     long elidedCount;
     long tickCount;
 
-    /** The only session that may keep a range with large bodies between its turns. */
+    /** The only session that may keep a large range between its turns. */
     @Nullable
     OutboundSession largeRangeOwner;
 
     // Each size class has its own budget, so that a message never waits for the transfer of much larger ones.
-    private final SendBudget smallBudget = new SendBudget(64 << 20);
-    private final SendBudget mediumBudget = new SendBudget(16 << 20);
-    private final SendBudget largeBudget = new SendBudget(24 << 20);
+    private final MemoryBudget[] budgets;
 
-    SenderContext(Site localSite, DrainMonitor drainMonitor) {
+    /** Takes effect at the next tick, or a session with a backlog would always reserve its own bytes again. */
+    private final long[] releasedBytes;
+
+    SenderContext(Site localSite, MemoryBudget memory, DrainMonitor drainMonitor) {
         this.localSite = localSite;
         this.drainMonitor = drainMonitor;
-    }
-
-    SendBudget getBudget(long messageBytes) {
-        if (messageBytes <= FragmentedMessage.FRAGMENT_BYTES) {
-            return smallBudget;
-        }
-        return isLarge(messageBytes) ? largeBudget : mediumBudget;
+        this.budgets = new MemoryBudget[] {
+            memory.createChild("unacknowledged_small", 4),
+            memory.createChild("unacknowledged_medium", 8),
+            memory.createChild("unacknowledged_large", 8)
+        };
+        this.releasedBytes = new long[budgets.length];
     }
 
     static boolean isLarge(long messageBytes) {
@@ -47,18 +49,30 @@ final class SenderContext {
     }
 
     boolean hasCapacity(long messageBytes) {
-        return getBudget(messageBytes).hasCapacity();
+        return budgets[getSizeClass(messageBytes)].hasCapacity();
+    }
+
+    void reserveMessage(long messageBytes) {
+        budgets[getSizeClass(messageBytes)].reserveBytes(messageBytes);
     }
 
     void releaseMessage(long messageBytes) {
-        getBudget(messageBytes).releaseBytes(messageBytes);
+        releasedBytes[getSizeClass(messageBytes)] += messageBytes;
     }
 
     /** Call it once per tick. */
     void reclaimBytes() {
         tickCount++;
-        smallBudget.reclaimBytes();
-        mediumBudget.reclaimBytes();
-        largeBudget.reclaimBytes();
+        for (int sizeClass = 0; sizeClass < budgets.length; sizeClass++) {
+            budgets[sizeClass].releaseBytes(releasedBytes[sizeClass]);
+            releasedBytes[sizeClass] = 0;
+        }
+    }
+
+    private static int getSizeClass(long messageBytes) {
+        if (messageBytes <= FragmentedMessage.FRAGMENT_BYTES) {
+            return 0;
+        }
+        return isLarge(messageBytes) ? 2 : 1;
     }
 }

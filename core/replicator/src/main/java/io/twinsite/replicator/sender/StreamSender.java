@@ -72,7 +72,11 @@ final class StreamSender {
 
     /** Returns whether there is nothing to do until the next local write. */
     boolean isIdle() {
-        return session != null && session.isStreaming() && countUnreleased() == 0;
+        return isStreaming() && countUnreleased() == 0;
+    }
+
+    boolean isStreaming() {
+        return session != null && session.isStreaming();
     }
 
     /** Closes a session that {@code remoteLeader} makes useless, and returns whether to open one now. */

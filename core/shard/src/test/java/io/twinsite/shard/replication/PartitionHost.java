@@ -35,6 +35,7 @@ import io.twinsite.recovery.LeaderRecovery;
 import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.replicator.Replicator;
 import io.twinsite.replicator.api.TargetStore;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.shard.space.InboundThrottle;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.EngineOptions;
@@ -333,6 +334,7 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
                 pair.replicatorSettings,
                 this,
                 context.getScheduler(),
+                MemoryBudget.createRoot("stream", 256 << 20),
                 pair.random,
                 (_, buffer, length) -> outgoingFrames.add(Arrays.copyOf(buffer, length)),
                 _ -> isRemoteLeaderKnown ? REMOTE_NODE : 0);
