@@ -27,6 +27,28 @@ class CatchUpScenariosIT {
     }
 
     @Test
+    void backlogsOfBothSitesDrain() {
+        BenchReport report = runBench(CLUSTER, "--scenario=two-way-replay", "--scale=0.001", "--fault-duration=1s");
+
+        assertThat(report.figures().get("buffered_write_count")).isGreaterThanOrEqualTo(10_000);
+    }
+
+    @Test
+    void largeDocumentsReplicate() {
+        BenchReport report =
+                runBench(CLUSTER, "--scenario=large-documents", "--body-size=400KiB", "--scale=0.1", "--duration=1s");
+
+        assertThat(report.figures()).containsKey("peak_lag_millis");
+    }
+
+    @Test
+    void writesToSameKeysGetTheirVerdicts() {
+        BenchReport report = runBench(CLUSTER, "--scenario=same-keys", "--scale=0.01", "--duration=1s");
+
+        assertThat(report.figures()).containsKey("cpu_cost_percent");
+    }
+
+    @Test
     void hotKeysConvergeOverSlowLink() {
         BenchReport report = runBench(CLUSTER, "--scenario=outage", "--scale=0.02");
 

@@ -32,7 +32,7 @@ public final class BenchCommand implements Subcommand {
             description = {
                 "standard (default) or import-echo, overload, surge, lock-queue, node-fault;",
                 "or, on a disposable cluster from `up`: locks, ties, clock-steps, tombstones, replay,",
-                "catch-up, outage, disk-budget, faults."
+                "catch-up, two-way-replay, outage, disk-budget, large-documents, same-keys, faults."
             })
     private String scenario = ScenarioRun.STANDARD;
 

@@ -6,10 +6,12 @@ import io.twinsite.bench.load.Load;
 import io.twinsite.bench.load.LoadShape;
 import io.twinsite.bench.report.LoadReport;
 import io.twinsite.bench.workload.Mix;
+import io.twinsite.model.Site;
 import io.twinsite.tools.Polling;
 import io.twinsite.tools.link.LinkControl;
 import io.twinsite.tools.terminal.ProgressBar;
 import java.time.Duration;
+import java.util.List;
 
 /** Builds the backlog that the catch-up scenarios start from. */
 final class Backlog {
@@ -25,12 +27,14 @@ final class Backlog {
     /** Cuts the link, and writes at east as fast as possible until it has acknowledged {@code writeCount} writes. */
     static LoadReport bufferWrites(ScenarioRun run, Mix mix, long writeCount) {
         run.getFaults().changeLink(LinkControl::cutLink);
+        return writeAtSaturation(run, mix, writeCount, List.of(EAST));
+    }
+
+    /** Writes as fast as possible until {@code sites} together have acknowledged {@code writeCount} writes. */
+    static LoadReport writeAtSaturation(ScenarioRun run, Mix mix, long writeCount, List<Site> sites) {
         int concurrency = Math.clamp(writeCount / MIN_WRITES_PER_REQUEST_SLOT, 1, CONCURRENCY);
-        Load load = run.getSession()
-                .startLoad(LoadShape.ofConcurrency(concurrency)
-                        .setMix(mix)
-                        .setOnlySite(EAST)
-                        .disableLagMeasurement());
+        LoadShape shape = LoadShape.ofConcurrency(concurrency).setMix(mix).disableLagMeasurement();
+        Load load = run.getSession().startLoad(sites.size() == 1 ? shape.setOnlySite(sites.getFirst()) : shape);
         try (var progressBar = new ProgressBar()) {
             while (load.getAcknowledgedCount() < writeCount && waitForProgress(load)) {
                 progressBar.updateProgress(load.getAcknowledgedCount(), writeCount, () -> "Buffering writes");

@@ -58,7 +58,7 @@ public final class BenchOptions {
             paramLabel = "MIX",
             description =
                     "standard (default), upsert (no reads, locks or importers), import (no reads, locks or shared keys),"
-                            + " read (import, with one read per write) or contended.")
+                            + " read (import, with one read per write), contended or shared.")
     Mix mix = Mix.STANDARD;
 
     @Option(names = "--keys", paramLabel = "N", description = "Own keys per site (default: 100000).")
@@ -90,8 +90,9 @@ public final class BenchOptions {
     @Option(
             names = "--body-size",
             paramLabel = "SIZE",
-            description = "Mean document size, 100B to 20MiB (default: 1000B).")
-    ByteSize bodySize = new ByteSize(BodySize.STANDARD.meanBytes());
+            description = "Mean document size, 100B to 20MiB (default: 1000B; 200000B in large-documents).")
+    @Nullable
+    ByteSize bodySize;
 
     @Option(names = "--fixed-body-size", description = "Give every document the mean size.")
     boolean isBodySizeFixed;
@@ -258,9 +259,16 @@ public final class BenchOptions {
                 zipfExponent);
     }
 
-    Workload createWorkload(KeySpace keys) {
+    long getBodyBytes(Scenario scenario) {
+        return bodySize == null ? scenario.getDefaultBodyBytes() : bodySize.bytes();
+    }
+
+    Workload createWorkload(Scenario scenario) {
         return new Workload(
-                seed + clientIndex, keys, new BodySize(bodySize.bytes(), !isBodySizeFixed), keyPrefix != null);
+                seed + clientIndex,
+                scenario.createKeySpace(this),
+                new BodySize(getBodyBytes(scenario), !isBodySizeFixed),
+                keyPrefix != null);
     }
 
     int scaleCount(long customerCount) {

@@ -42,7 +42,7 @@ final class DiskBudgetScenario implements Scenario {
                 Mix.UPSERT,
                 WRITTEN_BYTES_PER_BUDGET_BYTE
                         * siteBudgetBytes
-                        / run.getOptions().bodySize.bytes());
+                        / run.getOptions().getBodyBytes(this));
         run.getWorkers()
                 .upsertKeys(
                         "Overwriting at west",

@@ -116,6 +116,16 @@ final class FaultInjector implements AutoCloseable {
         undoActions.add(() -> sendRequest(name.site(), ApiRequest.post(ApiPaths.NODE_ACTIVATE, name.toString())));
     }
 
+    void pauseStreams(Site site) {
+        Terminal.printDiagnostic("Pausing the streams from " + site.getName() + ".");
+        sendRequest(site.getName(), ApiRequest.post(ApiPaths.REPLICATION_PAUSE));
+        undoActions.add(() -> resumeStreams(site));
+    }
+
+    void resumeStreams(Site site) {
+        sendRequest(site.getName(), ApiRequest.post(ApiPaths.REPLICATION_RESUME));
+    }
+
     void rewindStreams(Site site) {
         Terminal.printDiagnostic("Rewinding the streams from " + site.getName() + ".");
         sendRequest(site.getName(), ApiRequest.post(ApiPaths.REPLICATION_REWIND));

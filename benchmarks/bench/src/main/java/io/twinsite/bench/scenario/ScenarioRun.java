@@ -53,6 +53,9 @@ public final class ScenarioRun {
             Map.entry("tombstones", new TombstonesScenario()),
             Map.entry("replay", new ReplayScenario()),
             Map.entry("catch-up", new CatchUpScenario()),
+            Map.entry("two-way-replay", new TwoWayReplayScenario()),
+            Map.entry("large-documents", new LargeDocumentsScenario()),
+            Map.entry("same-keys", new SameKeysScenario()),
             Map.entry("outage", new OutageScenario()),
             Map.entry("disk-budget", new DiskBudgetScenario()),
             Map.entry("overload", new OverloadScenario()),
@@ -93,7 +96,7 @@ public final class ScenarioRun {
             throw new IllegalArgumentException("the scenario does not take --client-count: scenario=%s, supported=%s"
                     .formatted(name, MULTI_CLIENT_SCENARIOS));
         }
-        Workload workload = options.createWorkload(scenario.createKeySpace(options));
+        Workload workload = options.createWorkload(scenario);
         Terminal.printDiagnostic("Running scenario %s with seed %d.".formatted(name, options.seed));
         try (var session =
                 new BenchSession(clusterFile, workload, options.getClientSettings(), Terminal::printDiagnostic)) {

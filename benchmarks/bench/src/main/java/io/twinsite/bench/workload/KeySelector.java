@@ -62,7 +62,7 @@ public final class KeySelector {
             case UPSERT ->
                 random.nextDouble() < SHARED_FRACTION ? keys.getSharedIndex(sharedRanks.sample() - 1) : selectOwnKey();
             case IMPORT, READ -> selectOwnKey();
-            case CONTENDED -> keys.getSharedIndex(random.nextInt(keys.sharedCount()));
+            case SHARED, CONTENDED -> keys.getSharedIndex(random.nextInt(keys.sharedCount()));
         };
     }
 

@@ -13,6 +13,8 @@ public enum Mix {
     IMPORT(0, 0, 0),
     /** Like {@link #IMPORT}, with one read per write. */
     READ(0, 0, 1),
+    /** Only upserts of uniformly chosen shared keys. */
+    SHARED(0, 0, 0),
     /** Every operation goes to a uniformly chosen shared key. */
     CONTENDED(0.10, 0.05, 0.15);
 
