@@ -54,7 +54,7 @@ final class DocumentFileWriter implements Closeable {
         }
         lastPosition = entry.getPosition();
         ContentView content = entry.getRecord().getContent();
-        if (BodyDecompressor.isCompressed(content.getEncoding())) {
+        if (BodyDecompressor.usesDictionary(content.getEncoding())) {
             long id = BodyDecompressor.readDictionaryId(content);
             if (lastDictionaryId == null || id != lastDictionaryId) {
                 lastDictionaryId = id;

@@ -12,6 +12,9 @@ public final class ClusterVersion {
     /** Adds collections and expiry times. */
     public static final int COLLECTIONS = 4;
 
+    /** Adds the compression of bodies above 128 KiB. */
+    public static final int BLOCK_COMPRESSION = 4;
+
     /** The formats of release 0.4.0. */
     public static final int LATEST = 4;
 

@@ -111,7 +111,7 @@ public final class Partition implements StateMachine {
         return leader == null ? 0 : leader.getTransformer().estimateStoredBytes(key);
     }
 
-    /** Returns null unless this replica leads and {@code write} is a patch with a large input. */
+    /** Returns null unless this replica leads and {@code write} has a large input. */
     public @Nullable BodyScan startScan(Request.Write write) {
         return leader == null ? null : leader.getTransformer().startScan(write);
     }

@@ -357,14 +357,14 @@ final class PartitionLeader {
             return locks.createReadResponse(get.key(), null);
         }
         var stored = document.content();
-        context.getResourceLimits().addReadBytes(stored.getSizeBytes());
         var content = state.getBodyDecoder().decodeContent(stored);
+        context.getResourceLimits().addReadBytes(content.getSizeBytes());
         return locks.createReadResponse(get.key(), new Document(get.key(), document.metadata(), content));
     }
 
     private @Nullable Response offerView(Key key, ContentView content, Consumer<Response> callback) {
-        context.getResourceLimits().addReadBytes(content.getSizeBytes());
         state.getBodyDecoder().decodeView(content);
+        context.getResourceLimits().addReadBytes(content.getSizeBytes());
         if (callback instanceof ReadCallback viewer
                 && !locks.hasCommittedRecord(key)
                 && viewer.tryCompleteRead(readMetadata, content)) {

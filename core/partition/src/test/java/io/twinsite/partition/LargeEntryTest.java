@@ -13,9 +13,9 @@ import io.twinsite.partition.testing.TestSite;
 import org.junit.jupiter.api.Test;
 
 class LargeEntryTest {
-    private static final int FRAGMENT_BYTES = 64 << 10;
+    private static final int FRAGMENT_BYTES = 96 << 10;
     private static final int FRAGMENT_COUNT = 4;
-    private static final String LARGE_BODY = "0123456789".repeat(20_000);
+    private static final String LARGE_BODY = "0123456789".repeat(30_000);
     private static final Key KEY = Key.of("manifest");
 
     private final TestSite site = new TestSite(Site.EAST, TestSite.SETTINGS.withEntryFragmentBytes(FRAGMENT_BYTES));

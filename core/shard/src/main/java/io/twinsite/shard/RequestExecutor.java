@@ -139,6 +139,14 @@ final class RequestExecutor implements AdmissionController.Host {
         return partition == null ? 0 : partition.estimateStoredBytes(key);
     }
 
+    // A lock's queue stores the raw body, and a holder's write must not wait.
+    @Override
+    public boolean shouldCompress(Request request) {
+        return request instanceof Request.Write write
+                && write.update() instanceof Update.Put
+                && !isBlocked(write.key());
+    }
+
     @Override
     public void scanBody(Request.Write write, Consumer<Request> onScanned) {
         workQueue.addTask(() -> {

@@ -10,6 +10,7 @@ import io.twinsite.partition.Partition;
 import io.twinsite.partition.api.RecoveryState;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.compression.DocumentSizes;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.LossAcceptance;
@@ -55,7 +56,6 @@ import io.twinsite.shard.space.SpaceAdmission;
 import io.twinsite.shard.space.SpaceLevel;
 import io.twinsite.shard.space.SpaceReport;
 import io.twinsite.storage.CorruptionException;
-import io.twinsite.storage.DocumentTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -220,9 +220,10 @@ public final class Shard implements AutoCloseable {
         progressExchange.setMembers(members);
     }
 
-    /** See {@link DocumentTable#estimateSizeBytes}. */
+    /** See {@link DocumentSizes#estimateRawBytes}. */
     public int estimateDocumentBytes(Key key) {
-        return requestExecutor.getDocuments(key).estimateSizeBytes(key);
+        return DocumentSizes.estimateRawBytes(
+                storeContext.getStorage(), key.getPartition(settings.partitionCount()), key);
     }
 
     /** Executes a request for a key of this shard. {@code callback} runs once, possibly during this call. */

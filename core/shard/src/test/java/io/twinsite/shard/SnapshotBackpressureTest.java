@@ -55,7 +55,7 @@ class SnapshotBackpressureTest implements NodeClock {
                 .serveEmpty(() -> {});
         for (int index = 0; index < 2000; index++) {
             var write =
-                    new Request.Write(Key.of("key-" + index), new Update.Put(0, new byte[BODY_BYTES]), Condition.NONE);
+                    new Request.Write(Key.of("key-" + index), new Update.Put(0, createRandomBody()), Condition.NONE);
             nodes.get(1).shard().submitRequest(write, _ -> {});
             runTicks(1);
         }
@@ -125,6 +125,12 @@ class SnapshotBackpressureTest implements NodeClock {
                         ClusterVersion.createLatest()));
         shard.openReplicas(List.of(Membership.ofVoters(List.of(1, 2, 3), 1)));
         nodes.put(number, new Node(shard, wal, engine));
+    }
+
+    private static byte[] createRandomBody() {
+        var body = new byte[BODY_BYTES];
+        new SplittableRandom(1).nextBytes(body);
+        return body;
     }
 
     private void runTicks(int tickCount) {

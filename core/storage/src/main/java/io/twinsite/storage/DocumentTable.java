@@ -47,6 +47,12 @@ public interface DocumentTable {
     @Nullable
     Document getDocumentWithoutBody(Key key);
 
+    /** Returns the {@link Content#encoding} of the document's body, without reading that. */
+    default int getBodyEncoding(Key key) {
+        Document document = getDocument(key);
+        return document == null ? Content.RAW : document.content().encoding();
+    }
+
     /** Like {@link #getDocument}, with metadata that may be that of {@link #tryReadCachedMetadata}. Usually reads one record. */
     default @Nullable Document getDocumentWithoutAttributes(Key key) {
         return getDocument(key);

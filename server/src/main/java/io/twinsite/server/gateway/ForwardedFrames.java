@@ -52,7 +52,7 @@ final class ForwardedFrames {
         switch (request) {
             case Request.Write(
                     Key key,
-                    Update.Put(int flags, byte[] body),
+                    Update.Put(int flags, byte[] body, byte[] _),
                     Condition condition,
                     boolean isAsync,
                     Expiry(long millis, boolean relative, boolean preserving),

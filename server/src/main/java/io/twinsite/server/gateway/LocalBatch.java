@@ -26,7 +26,7 @@ final class LocalBatch {
         }
         Consumer<Response> callback = response -> listener.accept(filterResponse(response));
         if (request instanceof Request.Write write
-                && write.update() instanceof Update.Put(int flags, byte[] body)
+                && write.update() instanceof Update.Put(int flags, byte[] body, byte[] _)
                 && !write.replyWhenQueued()
                 && !write.expiry().preserving()
                 && write.fence() == Request.RenewFence.NO_FENCE

@@ -179,7 +179,7 @@ final class RecordPageEncoder implements PageEncoder {
         }
 
         private void prepareBody(ContentView content) {
-            if (content.getEncoding() == Content.RAW
+            if (!BodyDecompressor.usesDictionary(content.getEncoding())
                     || (lastDictionary != null
                             && lastDictionary.getId() == BodyDecompressor.readDictionaryId(content))) {
                 return;

@@ -54,8 +54,16 @@ public sealed interface Update {
      */
     record Increment(long delta, boolean decrements, long initialValue) implements Transform {}
 
-    /** Replaces the flags and the body, and removes the user attributes. */
-    record Put(int flags, byte[] body) implements Update {}
+    /**
+     * Replaces the flags and the body, and removes the user attributes.
+     *
+     * @param compressedBody the stored form of a large body, if a {@link BodyScan} has produced it
+     */
+    record Put(int flags, byte[] body, byte @Nullable [] compressedBody) implements Update {
+        public Put(int flags, byte[] body) {
+            this(flags, body, null);
+        }
+    }
 
     /** Writes a tombstone. With {@link Condition#NONE} it does so even if there is no live document. */
     record Delete() implements Update {}

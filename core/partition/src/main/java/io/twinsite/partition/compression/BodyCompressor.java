@@ -18,15 +18,12 @@ public final class BodyCompressor implements AutoCloseable {
 
     private static final int MIN_MATCH_BYTES = 6;
     private static final int MIN_BODY_BYTES = 64;
-    /** Larger bodies stay raw, so that none occupies the shard's thread for more than about a millisecond. */
-    private static final int MAX_BODY_BYTES = 128 << 10;
 
-    private final ZstdCompressCtx compressContext = new ZstdCompressCtx()
-            .setLevel(ZSTD_LEVEL)
-            .setMinMatch(MIN_MATCH_BYTES)
-            .setMagicless(true)
-            .setDictID(false)
-            .setContentSize(false);
+    /** Larger bodies take {@link BlockCompression}, so that none occupies the shard's thread for long. */
+    static final int MAX_BODY_BYTES = 128 << 10;
+
+    private final ZstdCompressCtx compressContext = createCompressContext();
+    private final ZstdCompressCtx blockContext = createCompressContext();
     private final BodyDecompressor decompressor = new BodyDecompressor();
     private final ByteWriter output = new ByteWriter(2 * Long.BYTES + (int) Zstd.compressBound(MAX_BODY_BYTES));
     private @Nullable BodyDictionary loadedDictionary;
@@ -84,9 +81,32 @@ public final class BodyCompressor implements AutoCloseable {
                 mayReuseBuffer ? output.getBuffer() : Content.EMPTY.body());
     }
 
+    /** Appends a byte string with the zstd frame of a part of {@code body} to {@code target}. */
+    void compressBlock(byte[] body, int offset, int length, ByteWriter target) {
+        byte[] buffer = output.getBuffer();
+        int frameBytes = blockContext.compressByteArray(buffer, 0, buffer.length, body, offset, length);
+        target.writeVarLong(frameBytes);
+        target.writeRaw(buffer, 0, frameBytes);
+    }
+
+    /** See {@link BodyDecompressor#decompressBlocks}. */
+    void decompressBlocks(ContentView content) {
+        decompressor.decompressBlocks(content);
+    }
+
     @Override
     public void close() {
         compressContext.close();
+        blockContext.close();
         decompressor.close();
+    }
+
+    private static ZstdCompressCtx createCompressContext() {
+        return new ZstdCompressCtx()
+                .setLevel(ZSTD_LEVEL)
+                .setMinMatch(MIN_MATCH_BYTES)
+                .setMagicless(true)
+                .setDictID(false)
+                .setContentSize(false);
     }
 }

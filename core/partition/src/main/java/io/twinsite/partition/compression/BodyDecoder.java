@@ -20,7 +20,12 @@ public final class BodyDecoder {
     }
 
     public Content decodeContent(Content content) {
-        if (!BodyDecompressor.isCompressed(content.encoding())) {
+        if (content.encoding() == BodyDecompressor.BLOCK_ENCODING) {
+            var view = new ContentView().wrap(content);
+            compressor.decompressBlocks(view);
+            return content.withRawBody(view.getBodyBuffer());
+        }
+        if (!BodyDecompressor.usesDictionary(content.encoding())) {
             return content;
         }
 
@@ -31,7 +36,9 @@ public final class BodyDecoder {
 
     /** Makes {@code content} view its raw body, which is valid until the shard compresses or decodes another. */
     public void decodeView(ContentView content) {
-        if (BodyDecompressor.isCompressed(content.getEncoding())) {
+        if (content.getEncoding() == BodyDecompressor.BLOCK_ENCODING) {
+            compressor.decompressBlocks(content);
+        } else if (BodyDecompressor.usesDictionary(content.getEncoding())) {
             var dictionary = loadDictionary(BodyCompressor.readDictionaryId(content));
             compressor.decompressBody(content, dictionary, /* mayReuseBuffer= */ true);
         }
@@ -45,16 +52,16 @@ public final class BodyDecoder {
     /** Returns whether {@code content} needs a dictionary that a replica with a later state may have removed. */
     public boolean usesRetiredDictionary(Content content, long wallNanos) {
         registry.setWallNanos(wallNanos);
-        return content.encoding() != Content.RAW
+        return BodyDecompressor.usesDictionary(content.encoding())
                 && registry.isRetired(loadDictionary(BodyCompressor.readDictionaryId(content.body())));
     }
 
     /**
-     * Returns the dictionary that a client needs for {@code content}, or null if that is raw now. No client gets a retired
+     * Returns the dictionary that a client needs for {@code content}, or null if that now needs none. No client gets a retired
      * dictionary, which may hold values that were deleted long ago (journal/dictionary-secrets.md).
      */
     public @Nullable BodyDictionary prepareForClient(ContentView content) {
-        if (!BodyDecompressor.isCompressed(content.getEncoding())) {
+        if (!BodyDecompressor.usesDictionary(content.getEncoding())) {
             return null;
         }
         var dictionary = loadDictionary(BodyCompressor.readDictionaryId(content));

@@ -1,9 +1,13 @@
 package io.twinsite.partition.dictionary;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.BodyDecompressor;
+import io.twinsite.model.ClusterVersion;
 import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
 import io.twinsite.model.Key;
+import io.twinsite.partition.api.Update;
+import io.twinsite.partition.compression.BlockCompression;
 import io.twinsite.partition.compression.BodyCompressor;
 import io.twinsite.partition.compression.BodyDictionary;
 import io.twinsite.partition.shard.ShardContext;
@@ -14,6 +18,9 @@ public final class BodyEncoder {
     /** A leader installs a dictionary only after writing this many times its size, so idle partitions never pay for one. */
     private static final int INSTALLATION_COST_FACTOR = 2;
 
+    /** A larger body is compressed only ahead of its write, in several turns. This one takes about a millisecond. */
+    private static final int MAX_INLINE_BODY_BYTES = 256 << 10;
+
     private final ShardContext context;
     private final PartitionDictionaries dictionaries;
     private long bytesAwaitingInstallation;
@@ -23,7 +30,28 @@ public final class BodyEncoder {
         this.dictionaries = dictionaries;
     }
 
+    /** Returns null unless {@code body} is large, and the other site could decode it in blocks. */
+    public static @Nullable BlockCompression startCompression(ShardContext context, byte[] body) {
+        return BlockCompression.isSizeSupported(body.length)
+                        && context.getClusterVersion().isActive(ClusterVersion.BLOCK_COMPRESSION)
+                ? new BlockCompression(context.getCompressor(), body)
+                : null;
+    }
+
+    public Content encodePut(Key key, Update.Put put) {
+        return put.compressedBody() == null
+                ? encodeContent(key, put.flags(), put.body(), Attributes.EMPTY)
+                : new Content(put.flags(), BodyDecompressor.BLOCK_ENCODING, put.compressedBody(), Attributes.EMPTY);
+    }
+
     public Content encodeContent(Key key, int flags, byte[] body, Attributes userAttributes) {
+        BlockCompression compression = body.length <= MAX_INLINE_BODY_BYTES ? startCompression(context, body) : null;
+        if (compression != null) {
+            byte[] compressedBody = compression.compressBody();
+            return compressedBody == null
+                    ? new Content(flags, Content.RAW, body, userAttributes)
+                    : new Content(flags, BodyDecompressor.BLOCK_ENCODING, compressedBody, userAttributes);
+        }
         var content = new ContentView().wrapBody(flags, Content.RAW, body, 0, body.length);
         compressBody(key, content);
         byte[] storedBody = content.getEncoding() == Content.RAW

@@ -1,9 +1,9 @@
 package io.twinsite.partition.dictionary;
 
-import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
 import io.twinsite.model.Document;
 import io.twinsite.model.Key;
+import io.twinsite.partition.compression.BodyCompressor;
 import io.twinsite.partition.conflict.ConflictBodies;
 import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.EffectListener;
@@ -184,7 +184,7 @@ public final class DictionaryCollector {
 
         @Override
         public void onContent(ContentView content) {
-            if (isCollecting() && content.getEncoding() != Content.RAW) {
+            if (isCollecting() && content.getEncoding() == BodyCompressor.ENCODING) {
                 markNewReferences(DictionaryReferences.ofContent(content.decodeContent()));
             }
         }

@@ -23,7 +23,7 @@ final class DictionaryReferences {
     }
 
     static Predicate<Long> ofContent(Content content) {
-        return content.encoding() == Content.RAW
+        return content.encoding() != BodyCompressor.ENCODING
                 ? _ -> false
                 : id -> id == BodyCompressor.readDictionaryId(content.body());
     }

@@ -185,7 +185,7 @@ public final class PartitionDictionaries {
 
     private boolean isDecodableAtTarget(MutationView entry) {
         ContentView content = entry.getContent();
-        if (content.getEncoding() == Content.RAW) {
+        if (content.getEncoding() != BodyCompressor.ENCODING) {
             return true;
         }
         long id = BodyCompressor.readDictionaryId(content);

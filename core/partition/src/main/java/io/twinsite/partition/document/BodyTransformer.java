@@ -3,6 +3,7 @@ package io.twinsite.partition.document;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.twinsite.model.Attributes;
+import io.twinsite.model.BodyDecompressor;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.partition.api.BodyScan;
@@ -11,6 +12,9 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Response.Counted.Counter;
 import io.twinsite.partition.api.Update;
+import io.twinsite.partition.compression.BlockCompression;
+import io.twinsite.partition.compression.DocumentSizes;
+import io.twinsite.partition.dictionary.BodyEncoder;
 import io.twinsite.partition.json.JsonPatch;
 import io.twinsite.partition.json.PathException;
 import io.twinsite.partition.proposal.LeaderState;
@@ -50,15 +54,33 @@ public final class BodyTransformer {
         }
     }
 
+    private record Compression(Request.Write write, Update.Put put, BlockCompression blocks) implements BodyScan {
+        @Override
+        public boolean runStep() {
+            return blocks.compressBlock();
+        }
+
+        @Override
+        public Request.Write getWrite() {
+            return write.withUpdate(new Update.Put(put.flags(), put.body(), blocks.finishBody()));
+        }
+    }
+
     BodyTransformer(LeaderState state, DocumentWriter documents) {
         this.state = state;
         this.documents = documents;
     }
 
-    /** Returns about the stored size of the document. Only small bodies are stored compressed. */
+    /** Returns about the stored size of a small document, and at least the raw size of a large one. */
     public int estimateStoredBytes(Key key) {
         Integer sizeBytes = readIfIntact(() -> documents.estimateContentBytes(key, documents.getMetadata(key)));
-        return sizeBytes == null ? 0 : sizeBytes;
+        if (sizeBytes == null || sizeBytes < BlockCompression.MIN_STORED_BYTES) {
+            return sizeBytes == null ? 0 : sizeBytes;
+        }
+        return state.hasPendingContent(key)
+                ? BodyDecompressor.getMaxRawBytes(state.getContent(key).encoding(), sizeBytes)
+                : DocumentSizes.estimateRawBytes(
+                        state.getContext().getStorage(), state.getCommitted().getPartition(), key);
     }
 
     /** Like {@link #estimateStoredBytes}, but decompresses a small body. */
@@ -79,8 +101,12 @@ public final class BodyTransformer {
         };
     }
 
-    /** Returns null unless {@code write} is a patch with a large input. */
+    /** Returns null unless {@code write} is a patch with a large input, or a put with a large body. */
     public @Nullable BodyScan startScan(Request.Write write) {
+        if (write.update() instanceof Update.Put put) {
+            BlockCompression blocks = BodyEncoder.startCompression(state.getContext(), put.body());
+            return blocks == null ? null : new Compression(write, put, blocks);
+        }
         return write.update() instanceof Update.Patch
                 ? readIfIntact(() -> startScan(write, documents.getBase(write.key())))
                 : null;

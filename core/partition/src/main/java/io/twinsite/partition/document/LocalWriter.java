@@ -333,9 +333,7 @@ public final class LocalWriter {
         var key = write.key();
         var expiry = write.expiry();
         boolean keepsExpiry = expiry.preserving() && !current.deleted();
-        return bodyEncoder
-                .encodeContent(key, put.flags(), put.body(), Attributes.EMPTY)
-                .withExpiry(keepsExpiry ? state.getExpiryMillis(key) : expiry.millis());
+        return bodyEncoder.encodePut(key, put).withExpiry(keepsExpiry ? state.getExpiryMillis(key) : expiry.millis());
     }
 
     private Response.Written storeWrite(

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
  * Paces a shard's large writes. Each one occupies the peer connections and the write-ahead log until it commits, so
  * they start one after another and, while other requests arrive, with pauses between them (journal/large-bodies.md).
  * Requests for one key keep their order. A patch is as large as the body that it rewrites, which is parsed while it waits.
+ * A put's body is compressed then.
  */
 final class LargeWriteQueue {
     static final int MIN_LARGE_BODY_BYTES = 256 << 10;
@@ -44,7 +45,12 @@ final class LargeWriteQueue {
         /** Returns about the stored size of the document. */
         int estimateStoredBytes(Key key);
 
-        /** Runs the {@link BodyScan} of a patch in later turns, and then passes the write to submit to {@code onScanned}. */
+        /** Returns whether the large body of {@code request} is worth a {@link #scanBody} that compresses it. */
+        default boolean shouldCompress(Request request) {
+            return false;
+        }
+
+        /** Runs the {@link BodyScan} of a patch or a put in later turns, and then passes the write to submit to {@code onScanned}. */
         void scanBody(Request.Write write, Consumer<Request> onScanned);
 
         long getMonotonicNanos();
@@ -212,8 +218,8 @@ final class LargeWriteQueue {
         return getBodyBytes(request) + (isPatch(request) ? host.estimateStoredBytes(request.key()) : 0);
     }
 
-    private static boolean needsScan(Request request, int bodyBytes) {
-        return bodyBytes >= MIN_LARGE_BODY_BYTES && isPatch(request);
+    private boolean needsScan(Request request, int bodyBytes) {
+        return bodyBytes >= MIN_LARGE_BODY_BYTES && (isPatch(request) || host.shouldCompress(request));
     }
 
     static boolean isPatch(Request request) {

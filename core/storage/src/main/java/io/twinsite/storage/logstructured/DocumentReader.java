@@ -61,7 +61,10 @@ final class DocumentReader {
     }
 
     Document readDocumentWithoutBody(Key key, IndexEntry entry) {
-        return new Document(key, readMetadata(key, entry), readContent(key, entry, /* includesBody= */ false));
+        return new Document(
+                key,
+                readMetadata(key, entry),
+                readContent(key, entry, /* includesBody= */ false).omitBody());
     }
 
     Document readDocument(Key key, IndexEntry entry, boolean includesContent) {

@@ -157,6 +157,14 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         @Override
+        public int getBodyEncoding(Key key) {
+            IndexEntry entry = findReadableEntry(key, /* includesContent= */ true);
+            return entry == null
+                    ? Content.RAW
+                    : reader.readContent(key, entry, /* includesBody= */ false).encoding();
+        }
+
+        @Override
         public @Nullable Document getDocumentWithoutAttributes(Key key) {
             IndexEntry entry = findContentEntry(key);
             if (entry == null) {

@@ -111,12 +111,9 @@ public final class RecordCodec {
         return target;
     }
 
-    /** Like {@link #readContent}, but reads only the head. */
+    /** Like {@link #readContent}, but reads only the head. The body is empty, whatever the encoding. */
     public Content readContentWithoutBody(Segment segment, long location, Key key) {
-        return readHeadOfKey(segment, location, key)
-                .getContent()
-                .decodeWithBody(Content.EMPTY.body())
-                .omitBody();
+        return readHeadOfKey(segment, location, key).getContent().decodeWithBody(Content.EMPTY.body());
     }
 
     public Key readKey(Segment segment, long location) {

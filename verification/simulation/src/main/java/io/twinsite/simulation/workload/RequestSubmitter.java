@@ -29,7 +29,7 @@ final class RequestSubmitter {
         if (write.replyWhenQueued()) {
             return false;
         }
-        if (write.update() instanceof Update.Put(int flags, byte[] body)
+        if (write.update() instanceof Update.Put(int flags, byte[] body, byte[] _)
                 && !write.expiry().preserving()
                 && body.length <= SmallWrite.MAX_VALUE_BYTES) {
             batch.getValues().writeRaw(body, 0, body.length);
