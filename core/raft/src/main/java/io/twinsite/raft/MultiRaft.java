@@ -177,6 +177,11 @@ public final class MultiRaft {
         }
     }
 
+    /** Call it before work that may be long. If the ticks are late, the peers hear from this shard first. */
+    public void sendHeartbeatsIfLate() {
+        shard.sendHeartbeatsIfLate();
+    }
+
     /** Ends a turn: sends each peer its messages, normally in one frame, and submits at most one log batch. */
     public void flush() {
         shard.startFlush();

@@ -216,6 +216,12 @@ final class Peer {
         }
     }
 
+    void sendHeartbeats() {
+        for (int index = 0; isHeartbeatEnabled && index < links.length; index++) {
+            links[index].sendHeartbeat();
+        }
+    }
+
     void flush() {
         currentWindow.resumeWaiters();
         catchUpWindow.resumeWaiters();

@@ -14,6 +14,7 @@ final class PeerTable {
     private final List<Peer> peers = new ArrayList<>();
     private final Map<Integer, Peer> peersByNodeId = new HashMap<>();
     private long nextPruneMillis;
+    private long lastLateHeartbeatMillis = Long.MIN_VALUE;
 
     PeerTable(RaftContext shard, Peer.Listener listener) {
         this.shard = shard;
@@ -64,6 +65,15 @@ final class PeerTable {
     void answerUrgentFrames() {
         for (Peer peer : peers) {
             peer.answerUrgentFrames();
+        }
+    }
+
+    /** Sends heartbeats if half their interval has passed without a tick or such heartbeats. */
+    void sendHeartbeatsIfLate(long nowMillis, long lastTickMillis) {
+        if (nowMillis - Math.max(lastTickMillis, lastLateHeartbeatMillis)
+                >= shard.settings.getHeartbeatIntervalMillis() / 2) {
+            lastLateHeartbeatMillis = nowMillis;
+            peers.forEach(Peer::sendHeartbeats);
         }
     }
 

@@ -162,6 +162,10 @@ final class RaftContext implements LinkHost {
         automaticTransfers.release(LeadershipTransfer.MAX_STARTS_PER_TICK);
     }
 
+    void sendHeartbeatsIfLate() {
+        peers.sendHeartbeatsIfLate(clock.getMonotonicNanos() / NANOS_PER_MILLI, lastTickMillis);
+    }
+
     long createSnapshotId() {
         return ++lastSnapshotId;
     }

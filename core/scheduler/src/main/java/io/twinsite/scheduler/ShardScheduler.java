@@ -13,6 +13,12 @@ import java.util.function.LongSupplier;
  * turns, its slices grow with them, so no load can starve it (journal/scheduler.md).
  */
 public final class ShardScheduler {
+    /**
+     * The time for which a host may take requests and the other site's frames before Raft's frames, ticks and a flush. It
+     * excludes the clients' slice, or a slow shard would leave an overload in its sockets, where nothing refuses it.
+     */
+    public static final long MAX_INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** Slices stop growing here, so that turns stay well below the election timeout. */
     private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 

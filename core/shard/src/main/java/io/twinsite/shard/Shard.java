@@ -12,6 +12,7 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.compression.DocumentSizes;
 import io.twinsite.partition.shard.ShardContext;
+import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.LossAcceptance;
 import io.twinsite.raft.Membership;
@@ -250,6 +251,7 @@ public final class Shard implements AutoCloseable {
         if (kind == FrameKind.RAFT && isSameSite) {
             raft.receive(sender.number(), senderShard, buffer, 0, length);
         } else if (kind == FrameKind.STREAM && !isSameSite) {
+            raft.sendHeartbeatsIfLate();
             int address = LinkAddress.packAddress(sender.number(), senderShard.index());
             damageBarrier.runStep(() -> replicator.receive(address, buffer, 0, length));
         } else if (kind == FrameKind.SPACE_REPORT && isSameSite) {
@@ -333,6 +335,10 @@ public final class Shard implements AutoCloseable {
         damageBarrier.reportStoredDamage();
         raft.tick();
         admission.tick();
+        storeContext
+                .getCounters()
+                .addCount(
+                        StoreCounter.OVERLOAD_REFUSALS, admission.getFairShare().takeRefusalCount());
         inboundRate.tick();
         damageBarrier.runStep(storeContext::tick);
         damageBarrier.runStep(replicator::tick);
@@ -346,6 +352,7 @@ public final class Shard implements AutoCloseable {
 
     /** Ends a turn. Each step feeds the next: received mutations, then log entries, then frames and a WAL batch. */
     public void flush() {
+        raft.sendHeartbeatsIfLate();
         damageBarrier.runStep(recordRepairer::flush);
         damageBarrier.runStep(replicator::flush);
         damageBarrier.runStep(storeContext::flush);

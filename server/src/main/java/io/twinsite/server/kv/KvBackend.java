@@ -8,6 +8,7 @@ import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.collection.ManifestSource;
+import io.twinsite.shard.admission.FairShare;
 import io.twinsite.shard.admission.RequestBatch;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,6 +29,8 @@ interface KvBackend {
 
     /** Returns the root budget of the shard that runs on {@code shardExecutor}. */
     MemoryBudget getShardMemory(EventExecutor shardExecutor);
+
+    FairShare getFairShare(int shardIndex);
 
     /** Returns the least nanoseconds between two flushes of a connection on {@code shardExecutor}, for use on that executor. */
     LongSupplier getFlushInterval(EventExecutor shardExecutor);

@@ -17,6 +17,7 @@ import io.twinsite.protocol.kv.KvMagic;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
 import io.twinsite.server.buffer.BufferBudget;
+import io.twinsite.server.peer.ReadSlice;
 import io.twinsite.server.security.ConnectionLimiter;
 import io.twinsite.server.security.Permission;
 import io.twinsite.server.security.Principal;
@@ -44,6 +45,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     private final ResponseWriter writer;
     private final ClusterMapNotifier notifier;
     private final RequestDispatcher dispatcher;
+    private final RequestShedder shedder;
     private final KeyDecoder keyDecoder;
     private final SmallWriteDecoder smallWriteDecoder;
     private final KvFrameParser parser = new KvFrameParser(this);
@@ -53,6 +55,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     private long partialFrameBytes;
     private long frameCount;
     private boolean corrupt;
+    private boolean isNextFrameShed;
     private boolean isAnonymous = true;
     private volatile @Nullable DcpProducer dcpProducer;
 
@@ -72,12 +75,13 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
         writer = new ResponseWriter(channel, account, loop.flusher());
         notifier = new ClusterMapNotifier(channel, session, maps, writer);
         dispatcher = new RequestDispatcher(backend, channel, account, writer, notifier, session, loop);
+        shedder = new RequestShedder(channel, loop.fairShares(), account, writer);
         keyDecoder = new KeyDecoder(session, backend.getManifests());
         smallWriteDecoder = new SmallWriteDecoder(dispatcher, keyDecoder, backend.getPartitionCount());
     }
 
     boolean hasUnsentResponses() {
-        return dcpProducer == null && writer.hasUnsentBytes();
+        return dcpProducer == null && (writer.hasUnsentBytes() || shedder.hasDelayedResponses());
     }
 
     ClusterMapNotifier getNotifier() {
@@ -86,6 +90,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+        context.pipeline().addFirst(new ReadSlice(writer::updateAutoRead));
         long intervalMillis = StallDetector.SAMPLE_INTERVAL.toMillis();
         var timer = channel.eventLoop()
                 .scheduleWithFixedDelay(this::detectStall, intervalMillis, intervalMillis, MILLISECONDS);
@@ -95,6 +100,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         releasePartialFrame();
+        shedder.discardResponses();
         dispatcher.releaseIdleCalls();
     }
 
@@ -111,6 +117,7 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
             sendError(new ReplyFactory(KvOpcode.NOOP, 0), KvStatus.INVALID, e);
             closeAfterDelay();
         }
+        shedder.endRead();
         if (!permit.trySetUsedBytes(isAnonymous ? account.getUsedBytes() : 0)) {
             closeChannel();
         }
@@ -152,13 +159,16 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
 
     @Override
     public boolean tryConsumeFrame(ByteBuf input) {
-        return session.isAuthenticated()
-                && session.isBucketSelected()
-                && session.isUnordered()
-                && dcpProducer == null
-                && !notifier.isRedirectDue()
-                && channel.isOpen()
-                && smallWriteDecoder.tryConsumeFrame(input, session.requirePrincipal());
+        if (!session.isAuthenticated()
+                || !session.isBucketSelected()
+                || !session.isUnordered()
+                || dcpProducer != null
+                || notifier.isRedirectDue()
+                || !channel.isOpen()) {
+            return false;
+        }
+        isNextFrameShed = shedder.tryShedRequest(input);
+        return !isNextFrameShed && smallWriteDecoder.tryConsumeFrame(input, session.requirePrincipal());
     }
 
     @Override
@@ -169,6 +179,10 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
         }
         if (header.magic() != KvMagic.REQUEST && header.magic() != KvMagic.FRAMED_REQUEST) {
             throw new MalformedDataException("frame is not a request: magic=0x%02x".formatted(header.magic()));
+        }
+        if (isNextFrameShed) {
+            isNextFrameShed = false;
+            return false;
         }
         // A handshake needs a few kilobytes, and the pool is for clients with credentials.
         if (isAnonymous && account.getUsedBytes() > KvLimits.PRIVATE_BYTES / 2) {

@@ -2,6 +2,9 @@ package io.twinsite.server.kv;
 
 import io.netty.channel.EventLoop;
 import io.twinsite.scheduler.MemoryBudget;
+import io.twinsite.shard.admission.FairShare;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What the connections of one event loop share.
@@ -13,7 +16,8 @@ record KvLoop(
         ResponseFlusher flusher,
         ClusterMapBroadcaster broadcaster,
         SharedReadBuffer readBuffer,
-        MemoryBudget idleCalls) {
+        MemoryBudget idleCalls,
+        List<FairShare> fairShares) {
     /** Must be called on {@code eventLoop}. */
     static KvLoop createLoop(KvBackend backend, EventLoop eventLoop) {
         MemoryBudget memory = backend.getShardMemory(eventLoop).createChild("kv_port", 256);
@@ -22,6 +26,9 @@ record KvLoop(
                 new ResponseFlusher(eventLoop, backend.getFlushInterval(eventLoop)),
                 new ClusterMapBroadcaster(eventLoop),
                 new SharedReadBuffer(),
-                memory.createChild("idle_calls", 2));
+                memory.createChild("idle_calls", 2),
+                IntStream.range(0, backend.getShardCount())
+                        .mapToObj(backend::getFairShare)
+                        .toList());
     }
 }

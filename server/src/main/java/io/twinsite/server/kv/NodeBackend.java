@@ -12,6 +12,7 @@ import io.twinsite.server.collection.ManifestSource;
 import io.twinsite.server.gateway.VerdictGateway;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.node.NodeServices;
+import io.twinsite.shard.admission.FairShare;
 import io.twinsite.shard.admission.RequestBatch;
 import io.twinsite.shard.routing.LeaderDirectory.LeaderMap;
 import java.time.Duration;
@@ -83,6 +84,11 @@ record NodeBackend(
     @Override
     public MemoryBudget getShardMemory(EventExecutor shardExecutor) {
         return services.shards().getRunner(shardLoops.indexOf(shardExecutor)).getMemory();
+    }
+
+    @Override
+    public FairShare getFairShare(int shardIndex) {
+        return services.shards().getRunner(shardIndex).getFairShare();
     }
 
     @Override

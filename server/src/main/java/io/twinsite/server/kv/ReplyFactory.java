@@ -33,6 +33,10 @@ record ReplyFactory(int opcode, int opaque) {
 
     /** Returns a response that carries {@code message} in the protocol's extended error format. */
     KvFrame createError(int status, String message) {
+        return createJsonResponse(status, encodeError(message));
+    }
+
+    static byte[] encodeError(String message) {
         // An overloaded shard sends several errors per admitted request, and an ObjectMapper is too slow for that.
         byte[] text = isPlainText(message)
                 ? null
@@ -43,7 +47,7 @@ record ReplyFactory(int opcode, int opaque) {
             json[ERROR_PREFIX.length + index] = text == null ? (byte) message.charAt(index) : text[index];
         }
         System.arraycopy(ERROR_SUFFIX, 0, json, ERROR_PREFIX.length + textBytes, ERROR_SUFFIX.length);
-        return createJsonResponse(status, json);
+        return json;
     }
 
     private static boolean isPlainText(String text) {

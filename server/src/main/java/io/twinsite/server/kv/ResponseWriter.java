@@ -57,7 +57,7 @@ final class ResponseWriter {
         this.account = account;
     }
 
-    void sendFrame(KvFrame frame) {
+    void sendFrame(OutgoingFrame frame) {
         account.reserveBytes(frame.getSizeBytes());
         unflushedUncheckedBytes.addAndGet(frame.getSizeBytes());
         enqueueFrame(frame);

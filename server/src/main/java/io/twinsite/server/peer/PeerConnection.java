@@ -129,6 +129,10 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
             if (peer != null) {
                 admitProcess(peer);
                 decoder.setMaxPayloadBytes(MAX_FRAME_BYTES);
+                if (peer.site() != identity.self().site()) {
+                    channel.pipeline()
+                            .addFirst(new ReadSlice(() -> channel.config().setAutoRead(true)));
+                }
                 onAuthenticated.accept(this);
             }
         } else if (code != CONTROL_CODE && !hasFailed) {

@@ -2,6 +2,8 @@ package io.twinsite.server.shard;
 
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.server.peer.Sockets;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -20,7 +22,14 @@ final class ShardEventLoop extends SingleThreadIoEventLoop {
     private long pollCount;
 
     ShardEventLoop(String threadName) {
-        super(null, new DefaultThreadFactory(threadName), Sockets.createHandlerFactory());
+        // By default, other loops' batches could keep this one from its sockets for twice the election timeout.
+        super(
+                null,
+                new DefaultThreadFactory(threadName),
+                Sockets.createHandlerFactory(),
+                Integer.MAX_VALUE,
+                RejectedExecutionHandlers.reject(),
+                TimeUnit.NANOSECONDS.toMillis(ShardScheduler.MAX_INPUT_NANOS));
     }
 
     /** Sets the least time between two polls. A waiting task or a timer shortens it. Call it on the loop. */

@@ -6,13 +6,16 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.scheduler.RoundSchedule;
+import io.twinsite.scheduler.WorkClass;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.PeerChannel;
 import io.twinsite.server.peer.PeerConnection;
 import io.twinsite.server.peer.PeerIdentity;
 import io.twinsite.server.peer.PeerListener;
+import io.twinsite.server.peer.ReadSlice;
 import io.twinsite.server.shard.ShardLatencies.Stage;
 import io.twinsite.shard.Shard;
+import io.twinsite.shard.admission.FairShare;
 import io.twinsite.shard.admission.RequestBatch;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
@@ -80,6 +83,11 @@ public final class ShardRunner implements PeerListener {
         return shard.getStoreContext().getResourceLimits().getMemory();
     }
 
+    /** Thread-safe. */
+    public FairShare getFairShare() {
+        return shard.getAdmission().getFairShare();
+    }
+
     /** Returns the least time between two packets to one client. Call it on the event loop. */
     public long getFlushIntervalNanos() {
         return getRounds().isPaced() ? PACED_FLUSH_INTERVAL_NANOS : 0;
@@ -93,6 +101,7 @@ public final class ShardRunner implements PeerListener {
     /** Starts the timer. The shard's replicas must be open. */
     public void startTicking() {
         eventLoop.execute(() -> eventLoop.setPollInterval(getRounds()::getPollIntervalNanos));
+        eventLoop.execute(() -> ReadSlice.excludeTime(shard.getScheduler().getQueue(WorkClass.CLIENT)::getTotalNanos));
         var _ = eventLoop.scheduleWithFixedDelay(
                 () -> deliverInput(shard::tick), 0, Shard.TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         var sheddingLog = new SheddingLog();

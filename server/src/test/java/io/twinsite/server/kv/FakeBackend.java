@@ -12,6 +12,7 @@ import io.twinsite.protocol.kv.ClusterMap;
 import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.collection.CollectionManifest;
 import io.twinsite.server.collection.ManifestSource;
+import io.twinsite.shard.admission.FairShare;
 import io.twinsite.shard.admission.RequestBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ final class FakeBackend implements KvBackend, ManifestSource {
     final List<Request> requests = new ArrayList<>();
     final List<Runnable> lookupTasks = new ArrayList<>();
     final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    final FairShare fairShare = new FairShare();
     long flushIntervalNanos;
 
     /** The budget of the latest event loop. */
@@ -79,6 +81,11 @@ final class FakeBackend implements KvBackend, ManifestSource {
     public MemoryBudget getShardMemory(EventExecutor shardExecutor) {
         memory = MemoryBudget.createRoot("shard", 1 << 30);
         return memory;
+    }
+
+    @Override
+    public FairShare getFairShare(int shardIndex) {
+        return fairShare;
     }
 
     @Override

@@ -218,7 +218,7 @@ class SaturatedSiteTest {
         var group = cluster.getGroup(Site.EAST, request.key());
         cluster.findLeader(group)
                 .ifPresent(leader -> leader.process()
-                        .queueInput(group.partition(), 0, shard -> shard.submitRequest(request, callback)));
+                        .queueRequest(group.partition(), shard -> shard.submitRequest(request, callback)));
     }
 
     private static boolean isWritten(Operation operation) {

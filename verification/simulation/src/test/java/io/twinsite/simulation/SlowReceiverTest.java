@@ -11,7 +11,6 @@ import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.workload.Profile;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,7 +25,6 @@ class SlowReceiverTest {
 
     /** The 170 KB of bodies behind the range arrive at once, and reading them outlasts the election timeout. */
     @Test
-    @ExpectedFailure(messagePattern = "term after the range")
     void keepsLeadershipWhileReadingBurstOfFrames() {
         setStreamPaused(true);
         var put = new Request.Write(ScenarioCluster.createKey(0), new Update.Put(0, new byte[0]), Condition.NONE);
@@ -44,9 +42,8 @@ class SlowReceiverTest {
         assertThat(getTargetTerm()).as("term after the range").isEqualTo(expectedTerm);
     }
 
-    /** Accepting the requests delays the Raft frames that are queued behind them beyond the election timeout. */
+    /** Accepting all the requests outlasts the election timeout. */
     @Test
-    @ExpectedFailure(messagePattern = "term after the requests")
     void keepsLeadershipWhileAcceptingBurstOfRequests() {
         scenario.putDocument(Site.WEST, 0);
         cluster.setCpuSlowdownFactor(Profile.OVERLOAD.getCpuSlowdownFactor());
@@ -59,7 +56,7 @@ class SlowReceiverTest {
         var process = cluster.findLeader(group).orElseThrow().process();
 
         IntStream.range(0, 5000)
-                .forEach(_ -> process.queueInput(group.partition(), 0, shard -> shard.submitRequest(request, _ -> {})));
+                .forEach(_ -> process.queueRequest(group.partition(), shard -> shard.submitRequest(request, _ -> {})));
         cluster.getScheduler().runFor(Duration.ofSeconds(20));
 
         assertThat(getTargetTerm()).as("term after the requests").isEqualTo(expectedTerm);

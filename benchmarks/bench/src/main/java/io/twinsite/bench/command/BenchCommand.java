@@ -30,7 +30,8 @@ public final class BenchCommand implements Subcommand {
             names = "--scenario",
             paramLabel = "NAME",
             description = {
-                "standard (default) or import-echo, overload, surge, lock-queue, node-fault;",
+                "standard (default) or import-echo, overload, surge, retry-storm,",
+                "hot-locks, lock-queue, node-fault;",
                 "or, on a disposable cluster from `up`: locks, ties, clock-steps, tombstones, replay,",
                 "catch-up, two-way-replay, outage, disk-budget, large-documents, same-keys, faults."
             })

@@ -22,6 +22,9 @@ public final class Load {
     private static final long MAX_IN_FLIGHT_BYTES_PER_SITE = 256 << 20;
     private static final int MAX_IN_FLIGHT_WRITES_PER_SITE = 262_144;
 
+    private static final int HEAP_DIVISOR_PER_SITE = 6;
+    private static final int CALL_BYTES = 400;
+
     private final LoadShape shape;
     private final WorkerPool workers;
     private final @Nullable ServerMonitor monitor;
@@ -100,9 +103,14 @@ public final class Load {
 
     int getMaxInFlightPerSite() {
         long bodyBytes = workers.getWorkload().bodySize().meanBytes();
-        return shape.isClosedLoop()
-                ? shape.concurrencyPerSite
-                : Math.clamp(MAX_IN_FLIGHT_BYTES_PER_SITE / bodyBytes, 1, MAX_IN_FLIGHT_WRITES_PER_SITE);
+        if (shape.isClosedLoop()) {
+            return shape.concurrencyPerSite;
+        }
+        long heapCount = Runtime.getRuntime().maxMemory() / HEAP_DIVISOR_PER_SITE / (bodyBytes + CALL_BYTES);
+        long backlogCount =
+                Math.min(heapCount, Math.round(shape.ratePerSite * (double) shape.minBacklog.toMillis() / 1e3));
+        return (int) Math.max(
+                backlogCount, Math.clamp(MAX_IN_FLIGHT_BYTES_PER_SITE / bodyBytes, 1, MAX_IN_FLIGHT_WRITES_PER_SITE));
     }
 
     LoadMetrics createMetrics() {

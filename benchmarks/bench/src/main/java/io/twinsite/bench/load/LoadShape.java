@@ -35,6 +35,9 @@ public final class LoadShape {
 
     boolean measuresLag = true;
 
+    /** The time for which every scheduled write may stay unanswered before the generator skips some. */
+    Duration minBacklog = Duration.ZERO;
+
     private LoadShape(double ratePerSite, int concurrencyPerSite) {
         this.ratePerSite = ratePerSite;
         this.concurrencyPerSite = concurrencyPerSite;
@@ -94,6 +97,12 @@ public final class LoadShape {
     /** Declares that the client is close to one site only, so that only timings taken at that site count. */
     public LoadShape setNearSite(Site site) {
         this.distantSite = site.getPeer();
+        return this;
+    }
+
+    /** Lets an open loop keep the writes of {@code duration} in flight, if they fit a third of the heap. */
+    public LoadShape setMinBacklog(Duration duration) {
+        this.minBacklog = duration;
         return this;
     }
 

@@ -48,7 +48,7 @@ record ReplicationProbe(
     private void scheduleRead(long delayNanos, int readCount, long minElapsedNanos) {
         worker.scheduleTask(delayNanos, () -> {
             long submitNanos = System.nanoTime();
-            worker.readDocument(
+            worker.probeDocument(
                     write.site().getPeer(),
                     write.keyIndex(),
                     read -> handleRead(read, submitNanos, readCount, minElapsedNanos));

@@ -27,13 +27,19 @@ import io.twinsite.tools.kv.KvRequest;
 import io.twinsite.tools.kv.ResponseHandler;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** One event loop's access to both sites. It records every operation in the history before the callback runs. */
 public final class Worker {
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+    /** The default timeout of an SDK's key-value operations. */
+    public static final Duration SDK_TIMEOUT = Duration.ofMillis(2_500);
 
     /** Allows for a write that misses one lock's release and is deferred by the next lock. */
     private static final Duration LOCKED_KEY_TIMEOUT = Duration.ofSeconds(60);
@@ -47,6 +53,11 @@ public final class Worker {
     private final BitSet accessedKeys;
     private final KvClient eastClient;
     private final KvClient westClient;
+
+    /** An overloaded shard limits each connection, so these have their own, which the load does not use up. */
+    private final Map<Site, KvClient> probeClients = new EnumMap<>(Site.class);
+
+    private Duration timeout = DEFAULT_TIMEOUT;
 
     Worker(
             Share share,
@@ -64,6 +75,15 @@ public final class Worker {
         this.accessedKeys = new BitSet(keys.getTotalCount());
         this.eastClient = KvClient.connect(eventLoop, cluster, EAST.getName());
         this.westClient = KvClient.connect(eventLoop, cluster, WEST.getName());
+        for (Site site : workload.keys().lockedCount() > 0 ? List.of(Site.values()) : List.<Site>of()) {
+            probeClients.put(site, KvClient.connect(eventLoop, cluster, site.getName()));
+        }
+    }
+
+    /** Sets the timeout of the operations that no lock defers, and returns this worker. */
+    public Worker setTimeout(Duration newTimeout) {
+        timeout = newTimeout;
+        return this;
     }
 
     public KvClient getClient(Site site) {
@@ -73,6 +93,13 @@ public final class Worker {
     public void readDocument(Site site, int keyIndex, Consumer<Operation> callback) {
         var call = new Call(OperationType.READ, site, keyIndex, callback);
         call.sendRequest(KvRequest.ofGet(call.key));
+    }
+
+    /** Like {@link #readDocument}, but the read of a locked key does not compete with the load for its connection's share. */
+    void probeDocument(Site site, int keyIndex, Consumer<Operation> callback) {
+        var call = new Call(OperationType.READ, site, keyIndex, callback);
+        KvClient client = isLockedKey(keyIndex) ? probeClients.getOrDefault(site, getClient(site)) : getClient(site);
+        call.sendRequest(client, KvRequest.ofGet(call.key));
     }
 
     public void readFinalState(Site site, int keyIndex, Consumer<Operation> callback) {
@@ -109,7 +136,7 @@ public final class Worker {
         getClient(lock.site())
                 .submitRequest(
                         request,
-                        TIMEOUT,
+                        DEFAULT_TIMEOUT,
                         response -> callback.accept(response.partitionOrStatus() == KvStatus.SUCCESS));
     }
 
@@ -141,6 +168,16 @@ public final class Worker {
         recorder.flush();
     }
 
+    void closeClients() {
+        eastClient.close();
+        westClient.close();
+        probeClients.values().forEach(KvClient::close);
+    }
+
+    private boolean isLockedKey(int keyIndex) {
+        return keyIndex >= keys.getLockedIndex(0);
+    }
+
     private final class Call implements ResponseHandler {
         private final OperationType type;
         private final Site site;
@@ -167,9 +204,13 @@ public final class Worker {
         }
 
         void sendRequest(KvRequest request) {
+            sendRequest(getClient(site), request);
+        }
+
+        void sendRequest(KvClient client, KvRequest request) {
             accessedKeys.set(keyIndex);
-            boolean isDeferrable = keyIndex >= keys.getLockedIndex(0) && type != OperationType.READ;
-            getClient(site).submitRequest(request, isDeferrable ? LOCKED_KEY_TIMEOUT : TIMEOUT, this);
+            boolean isDeferrable = isLockedKey(keyIndex) && type != OperationType.READ;
+            client.submitRequest(request, isDeferrable ? LOCKED_KEY_TIMEOUT : timeout, this);
         }
 
         @Override

@@ -122,7 +122,7 @@ public final class WorkerPool implements AutoCloseable {
 
     @Override
     public void close() {
-        getClients().forEach(KvClient::close);
+        workers.forEach(Worker::closeClients);
         KvClient.shutDownEventLoops(eventLoops);
     }
 }

@@ -32,7 +32,7 @@ final class LocksScenario implements Scenario {
     @Override
     public LoadReport runScenario(ScenarioRun run) {
         BenchOptions options = run.getOptions();
-        var locking = new Locking(options.lockDuration, MIN_HOLD_FRACTION, LOCKED_WRITE_FRACTION);
+        Locking locking = createLocking(options);
         ClusterCounters initialCounters = run.fetchCounters();
         Load load = run.getSession()
                 .startLoad(run.createShape().setWarmup(options.warmup).setLocking(locking));
@@ -48,6 +48,10 @@ final class LocksScenario implements Scenario {
                 LoadReport.of(report.durationSeconds() / 2, faultFreeWindows, Distribution.EMPTY, ServerUsage.NONE));
         run.expectAtLeast("measured_deferred_writes", report.lockDelay().count(), 1);
         return report;
+    }
+
+    static Locking createLocking(BenchOptions options) {
+        return new Locking(options.lockDuration, MIN_HOLD_FRACTION, LOCKED_WRITE_FRACTION);
     }
 
     /** Neither cost may depend on how long the locks are held. */

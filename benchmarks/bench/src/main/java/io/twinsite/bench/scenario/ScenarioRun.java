@@ -46,6 +46,7 @@ public final class ScenarioRun {
             Map.entry(STANDARD, new StandardScenario()),
             Map.entry(FAULTS, new FaultsScenario()),
             Map.entry("locks", new LocksScenario()),
+            Map.entry("hot-locks", new HotLocksScenario()),
             Map.entry("lock-queue", new LockQueueScenario()),
             Map.entry("import-echo", new ImportEchoScenario()),
             Map.entry("ties", new TiesScenario()),
@@ -59,6 +60,7 @@ public final class ScenarioRun {
             Map.entry("outage", new OutageScenario()),
             Map.entry("disk-budget", new DiskBudgetScenario()),
             Map.entry("overload", new OverloadScenario()),
+            Map.entry("retry-storm", new RetryStormScenario()),
             Map.entry("node-fault", new NodeFaultScenario()),
             Map.entry("surge", new SurgeScenario()));
 
@@ -220,6 +222,16 @@ public final class ScenarioRun {
     void expectAtLeast(String name, long value, long minimum) {
         addFigure(name, value);
         expectCondition(value >= minimum, "%s is too low: value=%d, minimum=%d".formatted(name, value, minimum));
+    }
+
+    /** Like {@link #expectAtMost}, for a figure that depends on the machine's speed. */
+    void expectTimedAtMost(String name, long value, long limit) {
+        expectAtMost(name, value, options.ignoresServiceLevel ? Long.MAX_VALUE : limit);
+    }
+
+    /** Like {@link #expectAtLeast}, for a figure that depends on the machine's speed. */
+    void expectTimedAtLeast(String name, long value, long minimum) {
+        expectAtLeast(name, value, options.ignoresServiceLevel ? Long.MIN_VALUE : minimum);
     }
 
     void expectCondition(boolean isMet, String failure) {

@@ -2,19 +2,16 @@ package io.twinsite.bench.scenario;
 
 import io.twinsite.bench.load.Load;
 import io.twinsite.bench.load.LoadShape;
+import io.twinsite.bench.load.Worker;
 import io.twinsite.bench.report.LoadReport;
 import io.twinsite.bench.report.Timeline;
 import io.twinsite.bench.report.WindowReport;
 import io.twinsite.bench.workload.KeySpace;
-import java.time.Duration;
 
 /** Measures the saturation rate, and then offers 70% of it, with a surge to 200% in the period of {@code --fault-at}. */
 final class SurgeScenario implements Scenario {
     private static final double NORMAL_UTILIZATION = 0.7;
     private static final double SURGE_UTILIZATION = 2;
-
-    /** The default timeout of an SDK's key-value operations. */
-    private static final Duration CLIENT_TIMEOUT = Duration.ofMillis(2_500);
 
     @Override
     public KeySpace createKeySpace(BenchOptions options) {
@@ -61,7 +58,7 @@ final class SurgeScenario implements Scenario {
                 endSecond + Timeline.SETTLE_SECONDS, timeline.seconds().size());
         // A lower bound, because late refusals are subtracted too.
         long timelyCount =
-                Math.max(0, surge.acknowledgedCount() - surge.writeLatency().countValuesAbove(CLIENT_TIMEOUT));
+                Math.max(0, surge.acknowledgedCount() - surge.writeLatency().countValuesAbove(Worker.SDK_TIMEOUT));
         run.addFigure(
                 "surge_goodput_percent",
                 Math.round(100.0 * timelyCount / (clientSaturationRate * (endSecond - startSecond))));

@@ -25,7 +25,11 @@ public record Condition(Kind kind, long cas) {
 
     /** Returns whether the write claims to come from the lock's holder. Cluster version 1 issues negative tokens. */
     public boolean hasLockToken() {
-        return kind == Kind.CAS && (cas >= Limits.MIN_LOCK_TOKEN || cas < LOCK_SENTINEL);
+        return kind == Kind.CAS && isLockToken(cas);
+    }
+
+    public static boolean isLockToken(long cas) {
+        return cas >= Limits.MIN_LOCK_TOKEN || cas < LOCK_SENTINEL;
     }
 
     public static Condition ofCas(long casOrLockToken) {

@@ -9,6 +9,10 @@ public final class StoreCounters {
         counts[counter.ordinal()]++;
     }
 
+    public void addCount(StoreCounter counter, long count) {
+        counts[counter.ordinal()] += count;
+    }
+
     public long getCount(StoreCounter counter) {
         return counts[counter.ordinal()];
     }

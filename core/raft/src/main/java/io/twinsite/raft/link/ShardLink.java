@@ -119,6 +119,11 @@ public final class ShardLink {
         isReachable = isReachable && !inactivityTimeout.checkExpired(shard.getNowMillis());
     }
 
+    public void sendHeartbeat() {
+        isFrameDue = true;
+        flush(/* isHeartbeatEnabled= */ true);
+    }
+
     public void flush(boolean isHeartbeatEnabled) {
         if (!isFrameDue && (!isHeartbeatEnabled || shard.getNowMillis() < nextHeartbeatMillis)) {
             return;

@@ -180,9 +180,11 @@ public final class AdmissionController {
         unansweredCount++;
         var pending = new PendingRequest(request, new CountingCallback(callback));
         if (canStartNow()) {
+            delayLimit.recordDirectArrival();
             startRequest(pending);
         } else if (host.isUrgent(request)) {
             // A late release would delay the writes in the lock's queue, and could let the holder's token expire.
+            delayLimit.recordDirectArrival();
             flushKey(request.key());
             startRequest(pending);
         } else {
@@ -207,7 +209,7 @@ public final class AdmissionController {
     public void tick() {
         long nowNanos = host.getMonotonicNanos();
         threadPressure = delayLimit.isOverloaded(nowNanos) ? PressureLevel.HIGH : PressureLevel.NORMAL;
-        if (delayLimit.tryEndPeriod(nowNanos) && !waitingRequests.isEmpty()) {
+        if (delayLimit.tryEndPeriod(waitingRequests.getRoundLength(), nowNanos) && !waitingRequests.isEmpty()) {
             waitingRequests
                     .removeOldest(pending -> nowNanos - pending.enqueueNanos > MAX_DELAY_NANOS)
                     .forEach(this::startOrRefuseRequest);
@@ -217,6 +219,11 @@ public final class AdmissionController {
     /** Returns the level of {@link io.twinsite.scheduler.PressureSource#THREAD} at the last tick. */
     public PressureLevel getThreadPressure() {
         return threadPressure;
+    }
+
+    /** Thread-safe. */
+    public FairShare getFairShare() {
+        return delayLimit.getShare();
     }
 
     public long getRequestCount() {
@@ -267,6 +274,7 @@ public final class AdmissionController {
         }
         requestCount++;
         largeWrites.recordSmallRequest();
+        delayLimit.recordDirectArrival();
         delayLimit.recordService();
         workQueue.consumeBudget(RequestSizes.estimateHeapBytes(slot.write));
         return true;
@@ -293,7 +301,8 @@ public final class AdmissionController {
         if (waitingRequests.isEmpty()) {
             delayLimit.recordEmptyQueue(pending.enqueueNanos);
         }
-        if (!delayLimit.tryAdmit(waitingRequests.estimatePosition(pending.request.key()), pending.enqueueNanos)) {
+        long position = waitingRequests.estimatePosition(pending.request.key());
+        if (!delayLimit.tryAdmit(position, waitingRequests.getRoundLength(), pending.enqueueNanos)) {
             pending.callback.accept(QUEUE_TOO_SLOW);
         } else if (waitingBytes + pending.sizeBytes > MAX_WAITING_BYTES) {
             pending.callback.accept(QUEUE_TOO_LARGE);

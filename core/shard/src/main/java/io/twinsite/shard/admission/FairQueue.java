@@ -25,6 +25,11 @@ final class FairQueue<T> {
         return queuesByKey.isEmpty();
     }
 
+    /** Returns the position of a key that has no backlog. */
+    int getRoundLength() {
+        return roundLength;
+    }
+
     /** Estimates how many elements are served before one that is now added for {@code key}. */
     long estimatePosition(Key key) {
         ArrayDeque<T> queue = queuesByKey.get(key);

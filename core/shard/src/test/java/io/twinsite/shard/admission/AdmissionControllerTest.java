@@ -3,6 +3,7 @@ package io.twinsite.shard.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
@@ -13,13 +14,18 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.scheduler.PressureLevel;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionControllerTest implements AdmissionController.Host {
     private static final Key HOT_KEY = Key.of("pallet-7");
@@ -64,6 +70,37 @@ class AdmissionControllerTest implements AdmissionController.Host {
             assertThat(isStarted || isRefused).isFalse();
             isStarted = true;
             delayMillis = NANOSECONDS.toMillis(nowNanos - arrivalNanos);
+        }
+    }
+
+    /** Connections whose port applies the fair share. */
+    private final class Connections {
+        private final long[] dueNanos;
+        private final int arrivalsPerTurn;
+        private final Random random = new Random(1);
+
+        Connections(int count, int arrivalsPerTurn) {
+            this.dueNanos = new long[count];
+            this.arrivalsPerTurn = arrivalsPerTurn;
+        }
+
+        /** Returns the calls of each connection that reached the shard. */
+        List<List<Call>> runLoad(int turnCount) {
+            List<List<Call>> calls = Stream.<List<Call>>generate(ArrayList::new)
+                    .limit(dueNanos.length)
+                    .toList();
+            for (int turn = 0; turn < turnCount; turn++) {
+                long intervalNanos = controller.getFairShare().getIntervalNanos();
+                for (int count = 0; count < arrivalsPerTurn; count++) {
+                    int index = random.nextInt(dueNanos.length);
+                    if (intervalNanos == FairShare.UNLIMITED || dueNanos[index] <= nowNanos) {
+                        dueNanos[index] = FairShare.computeNextDueNanos(dueNanos[index], nowNanos, intervalNanos);
+                        calls.get(index).add(submitCall(new Request.Get(createKey(), true)));
+                    }
+                }
+                AdmissionControllerTest.this.runLoad(1, 0);
+            }
+            return calls;
         }
     }
 
@@ -134,6 +171,38 @@ class AdmissionControllerTest implements AdmissionController.Host {
         assertThat(runLoad(1, REQUESTS_PER_TURN / 2)).allMatch(call -> call.isStarted && call.delayMillis == 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 2", "1, 20", "8, 5", "1000, 5"})
+    void sharesCapacityEquallyAmongFloodingConnections(int floodCount, int overloadFactor) {
+        var connections = new Connections(floodCount, overloadFactor * REQUESTS_PER_TURN);
+        connections.runLoad(300);
+        refusalCount = 0;
+
+        List<List<Call>> callsByConnection = connections.runLoad(2000);
+
+        assertThat(refusalCount).as("refusals by the shard").isZero();
+        assertThat(controller.getThreadPressure()).isEqualTo(PressureLevel.HIGH);
+        int expectedCount = 2000 * REQUESTS_PER_TURN / floodCount;
+        assertThat(callsByConnection.stream().map(List::size))
+                .allSatisfy(count -> assertThat(count).isCloseTo(expectedCount, withinPercentage(3)));
+        assertThat(callsByConnection.stream()
+                        .flatMap(List::stream)
+                        .mapToLong(call -> call.delayMillis)
+                        .max()
+                        .orElseThrow())
+                .isLessThanOrEqualTo(NANOSECONDS.toMillis(DelayLimit.TARGET_DELAY_NANOS));
+    }
+
+    @Test
+    void removesShareAfterOverload() {
+        new Connections(1000, 5 * REQUESTS_PER_TURN).runLoad(300);
+
+        runLoad(200, REQUESTS_PER_TURN / 2);
+
+        assertThat(controller.getFairShare().getIntervalNanos()).isEqualTo(FairShare.UNLIMITED);
+        assertThat(controller.getThreadPressure()).isEqualTo(PressureLevel.NORMAL);
+    }
+
     @Test
     void refusesAndDelaysOnlyTheKeyThatFloodsTheShard() {
         var otherCalls = new ArrayList<Call>();
@@ -145,6 +214,7 @@ class AdmissionControllerTest implements AdmissionController.Host {
         runLoad(2, 0);
 
         assertThat(refusalCount).isGreaterThan(100_000);
+        assertThat(controller.getFairShare().getIntervalNanos()).isEqualTo(FairShare.UNLIMITED);
         assertThat(otherCalls).allMatch(call -> call.isStarted && call.delayMillis <= 2 * TURN_MILLIS);
     }
 

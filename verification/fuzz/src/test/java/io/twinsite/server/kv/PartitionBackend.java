@@ -22,6 +22,7 @@ import io.twinsite.recovery.ReplicaRecovery;
 import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.collection.CollectionManifest;
 import io.twinsite.server.collection.ManifestSource;
+import io.twinsite.shard.admission.FairShare;
 import io.twinsite.shard.admission.RequestBatch;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.memory.MemoryEngine;
@@ -106,6 +107,11 @@ final class PartitionBackend implements KvBackend, ManifestSource, ReplicatedLog
     @Override
     public MemoryBudget getShardMemory(EventExecutor shardExecutor) {
         return MemoryBudget.createRoot("shard", 1 << 30);
+    }
+
+    @Override
+    public FairShare getFairShare(int shardIndex) {
+        return new FairShare();
     }
 
     @Override

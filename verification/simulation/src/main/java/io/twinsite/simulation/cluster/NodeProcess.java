@@ -208,13 +208,20 @@ public final class NodeProcess {
 
     /** Calls {@link #deliverInput} when the shard's thread has finished its earlier work. */
     public void queueInput(int partition, int frameBytes, Consumer<Shard> input) {
-        threads.get(partition % threads.size()).submitStep(frameBytes, () -> deliverInput(partition, input));
+        threads.get(partition % threads.size())
+                .submitStep(frameBytes, /* hasNewWork= */ false, () -> deliverInput(partition, input));
     }
 
-    /** As {@link #queueInput}, for a client's request, which delays a graceful exit while it waits. */
+    /** As {@link #queueInput}, for input from a client or the other site, which other input overtakes in a long queue. */
+    public void queueNewWork(int partition, int frameBytes, Consumer<Shard> input) {
+        threads.get(partition % threads.size())
+                .submitStep(frameBytes, /* hasNewWork= */ true, () -> deliverInput(partition, input));
+    }
+
+    /** As {@link #queueNewWork}, for a client's request, which delays a graceful exit while it waits. */
     public void queueRequest(int partition, Consumer<Shard> input) {
         queuedRequestCount++;
-        queueInput(partition, 0, shard -> {
+        queueNewWork(partition, 0, shard -> {
             queuedRequestCount--;
             input.accept(shard);
         });
@@ -342,7 +349,9 @@ public final class NodeProcess {
         if (!isFlushScheduled[shard.getIndex()]) {
             isFlushScheduled[shard.getIndex()] = true;
             scheduler.scheduleWithin(
-                    MAX_TURN_DURATION, () -> threads.get(shard.getIndex()).submitStep(0, () -> flushShard(shard)));
+                    MAX_TURN_DURATION,
+                    () -> threads.get(shard.getIndex())
+                            .submitStep(0, /* hasNewWork= */ false, () -> flushShard(shard)));
         }
     }
 

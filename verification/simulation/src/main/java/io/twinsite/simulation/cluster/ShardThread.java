@@ -4,6 +4,7 @@ import io.twinsite.model.NodeClock;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +22,18 @@ final class ShardThread implements NodeClock {
     private final NodeClock processClock;
     private final Executor process;
     private final IntSupplier slowdownFactor;
-    private final ArrayDeque<Runnable> waitingSteps = new ArrayDeque<>();
+    private final ArrayDeque<Step> waitingSteps = new ArrayDeque<>();
     private @Nullable ShardScheduler shardScheduler;
     private long busyUntilNanos;
     private long chargedItemNanos;
     private long turnNanos;
     private boolean isBusy;
+
+    /** The time of the steps with new work that have run since the other steps last went first. */
+    private long newWorkNanos;
+
+    /** A step has new work if it comes from a client or from the other site. */
+    private record Step(Runnable action, boolean hasNewWork) {}
 
     /** Work costs {@code slowdownFactor} times what it does on a server; 0 makes it free. */
     ShardThread(Scheduler scheduler, NodeClock processClock, Executor process, IntSupplier slowdownFactor) {
@@ -40,15 +47,17 @@ final class ShardThread implements NodeClock {
         shardScheduler = newShardScheduler;
     }
 
-    void submitStep(int frameBytes, Runnable step) {
+    void submitStep(int frameBytes, boolean hasNewWork, Runnable step) {
         if (slowdownFactor.getAsInt() == 0) {
             process.execute(step);
             return;
         }
-        waitingSteps.add(() -> {
-            chargeTime(NANOS_PER_STEP + frameBytes * NANOS_PER_FRAME_BYTE);
-            step.run();
-        });
+        waitingSteps.add(new Step(
+                () -> {
+                    chargeTime(NANOS_PER_STEP + frameBytes * NANOS_PER_FRAME_BYTE);
+                    step.run();
+                },
+                hasNewWork));
         if (!isBusy) {
             isBusy = true;
             process.execute(this::runNextStep);
@@ -84,12 +93,35 @@ final class ShardThread implements NodeClock {
     }
 
     private void runNextStep() {
-        Runnable step = waitingSteps.poll();
-        isBusy = step != null;
-        if (step != null) {
-            step.run();
-            scheduler.scheduleAfter(chargeTime(0), () -> process.execute(this::runNextStep));
+        if (newWorkNanos >= ShardScheduler.MAX_INPUT_NANOS) {
+            deferNewWork();
         }
+        Step step = waitingSteps.poll();
+        isBusy = step != null;
+        if (step == null) {
+            newWorkNanos = 0;
+            return;
+        }
+        long clientStartNanos = getClientWorkNanos();
+        step.action().run();
+        long durationNanos = chargeTime(0);
+        newWorkNanos += step.hasNewWork() ? durationNanos - (getClientWorkNanos() - clientStartNanos) : 0;
+        scheduler.scheduleAfter(durationNanos, () -> process.execute(this::runNextStep));
+    }
+
+    private long getClientWorkNanos() {
+        return shardScheduler == null
+                ? 0
+                : shardScheduler.getQueue(WorkClass.CLIENT).getTotalNanos();
+    }
+
+    // A server leaves the rest in its sockets until the next poll.
+    private void deferNewWork() {
+        newWorkNanos = 0;
+        List<Step> deferredSteps =
+                waitingSteps.stream().filter(Step::hasNewWork).toList();
+        waitingSteps.removeIf(Step::hasNewWork);
+        waitingSteps.addAll(deferredSteps);
     }
 
     /** Charges {@code serverNanos} and the items since the last call, and returns for how long the thread stays busy. */

@@ -220,11 +220,14 @@ public final class SimulatedCluster {
         scheduler.traceOutput(Arrays.hashCode(frame));
         network.addTransmissionDelay(sender, getNode(target), frame.length);
         sendToProcess(sender, getNode(target), process -> {
-            if (shardIndex < process.getShardCount()) {
-                process.queueInput(
-                        shardIndex,
-                        frame.length,
-                        shard -> deliverFrame(shard, sender.getId(), senderShard, kind, frame));
+            if (shardIndex >= process.getShardCount()) {
+                return;
+            }
+            Consumer<Shard> input = shard -> deliverFrame(shard, sender.getId(), senderShard, kind, frame);
+            if (target.site() == sender.getId().site()) {
+                process.queueInput(shardIndex, frame.length, input);
+            } else {
+                process.queueNewWork(shardIndex, frame.length, input);
             }
         });
     }
