@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.twinsite.model.LatencyHistogram;
+import io.twinsite.scheduler.PressureLevel;
+import io.twinsite.scheduler.PressureSource;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
 import java.util.Arrays;
@@ -18,6 +20,9 @@ public final class LoadMeter {
     static final int SAMPLE_COUNT = 6;
     private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(100);
     private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+
+    /** Refusals keep the admission queue short. Without them, requests would wait at least this long. */
+    private static final long REFUSAL_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
     /** A pause of any length is one sample. {@code busyFraction} is the share of the time that turns took. */
     record Sample(int delayMillis, int operationsPerSecond, double busyFraction) {}
@@ -60,6 +65,9 @@ public final class LoadMeter {
         long waitingCount = Math.max(requestCount, totals.queuedCount() - previous.queuedCount());
         long delayNanos = Math.max(0, elapsedNanos / tickCount - TICK_INTERVAL_NANOS)
                 + (totals.queuedNanos() - previous.queuedNanos()) / Math.max(1, waitingCount);
+        if (scheduler.getPressure().getLevel(PressureSource.THREAD) != PressureLevel.NORMAL) {
+            delayNanos = Math.max(delayNanos, REFUSAL_DELAY_NANOS);
+        }
         latestIndex = (latestIndex + 1) % SAMPLE_COUNT;
         samples[latestIndex] = new Sample(
                 Math.clamp(NANOSECONDS.toMillis(delayNanos), 0, Integer.MAX_VALUE),
