@@ -37,3 +37,19 @@ Latency was not measured. At `--rate 3000`, a cache from 20 s of training saved 
 
 The JVM does not test a cache's checksum by default, and a cache with overwritten blocks crashed it at the start.
 `-XX:+VerifySharedSpaces` makes it start without the cache instead, and the next build replaces the file.
+
+## Why it was removed
+
+Once leaderships [returned as fast as a node could serve them](leaders-follow-capacity.md), the cache made no consistent difference.
+These are that entry's runs of 9c7305d2. Each restarted `east-2` without the cache, and then `west-2` with it.
+
+| After the restart, three runs | Without | With |
+|---|---|---|
+| Failed requests | 0 / 0 / 0 | 0 / 0 / 0 |
+| Write p99, as a multiple of normal | 2.1 / 1.8 / 3.8 | 1.3 / 4.8 / 1.8 |
+| The worst second's p99, ms | 329 / 626 / 151 | 43 / 434 / 59 |
+| Seconds until it led 90% of its share | over 29 / 26.5 / 19.5 | 27.5 / over 29 / 27.5 |
+
+The cache probably has one benefit. Without it, the second of the first leaderships had a p99 of 284 and 626 ms in two runs, which
+suggests that classes were being loaded. That did not justify a six-node cluster and 2 GiB on every production host, or the
+same at every installation. The code is in [experiments/aot-cache](../experiments/aot-cache).

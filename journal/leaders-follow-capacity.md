@@ -25,3 +25,30 @@ has the rules. They only start ordinary transfers, so no measurement affects saf
 **A closed loop looks like one slow node.** With 2,048 requests in flight per site, all of them collect at whichever shard is
 slowest for the moment, and the others show a low delay. Cold JVMs on a shared machine moved 21 of 128 leaderships in their
 first 20 s that way. A shard that was overloaded within 3 s therefore takes nothing.
+
+## Results
+
+One idle 32-core machine, 2 × 3 nodes on two cores each, 64 partitions, and three alternating runs without an AOT cache. Each run
+measured its saturation rate for 6 s after 24 s of warm-up, which understates the warm rate, and then offered 70% of it.
+`bench --scenario node-fault --fault restart` stopped a node for 7 s, and observed the next 29 s. The builds differ in more than this change.
+
+| | 0.3.0 | 9c7305d2 |
+|---|---|---|
+| Offered writes/s, both sites | 94,000 / 107,000 / 105,000 | 96,000 / 112,000 / 125,000 |
+| Failed requests | 1,332 / 0 / 22 | 0 / 0 / 0 |
+| Write p99 from the restart on, ms | 4,719 / 975 / 3,031 | 33 / 25 / 63 |
+| As a multiple of normal | 363 / 87 / 233 | 2.1 / 1.8 / 3.8 |
+| Seconds until the node led 90% of its share | 25.5 / 15.5 / 19.5 | over 29 / 26.5 / 19.5 |
+
+The aim of twice the normal p99 is missed in two runs. In the third, the slow seconds came before the first leadership, during the catch-up.
+
+`--fault slow-cpu` took 60% of a node's CPU time at the same rates. No request failed. The worst second's p99 was 0.4 / 1.8 / 2.8 s,
+within the first 3 s, and from 5 s on the p99 was 54 / 31 / 63 ms, against 15 / 11 / 32 before. 0.3.0 did not run this case.
+
+The 3 s rule does not keep every leadership in place in a closed loop: each cold start into saturation above logged three to six
+seconds with transfers. `SaturatedSiteTest` shows that none moves when an open loop overloads all nodes.
+
+## Why a restarted leader is slow
+
+The index files now restore the version state, so writes read nothing after a restart, and the node is still slow at first. What
+remains is uncompiled code: a follower never runs a leader's paths. We inferred that, and did not profile it.

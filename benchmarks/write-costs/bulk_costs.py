@@ -167,7 +167,6 @@ def measure_restore(cluster: MeasuredCluster, directory: Path) -> str:
 
 def measure_jobs(options: Namespace) -> list[str]:
     # A cache that exists for only one of two compared builds would shorten only its warm-up.
-    os.environ["TWINSITE_AOT_CACHE"] = "off"
     for launcher in {options.launcher, DEFAULT_LAUNCHER}:
         subprocess.run([launcher, "--version"], check=True, stdout=subprocess.DEVNULL)  # Builds a checkout.
     os.environ["TWINSITE_SKIP_BUILD"] = "1"

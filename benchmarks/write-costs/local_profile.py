@@ -108,7 +108,6 @@ def run_warm_steps(options: Namespace, directory: Path) -> Iterator[tuple[dict[s
 
 def run_profile(options: Namespace) -> bool:
     # A cache that exists for only one of two compared builds would shorten only its warm-up.
-    os.environ["TWINSITE_AOT_CACHE"] = "off"
     subprocess.run([options.client_launcher, "--version"], check=True, stdout=subprocess.DEVNULL)  # Builds a checkout.
     is_production = options.profile == "production"
     lines = ["Costs are per acknowledged write, over all nodes:"]

@@ -71,7 +71,7 @@ class Cluster:
         self.base_port = base_port
         self.root = Path(tempfile.mkdtemp(prefix="twinsite-test-"))
         self.directory = self.root / "cluster"
-        self.environment = {**os.environ, "TWINSITE_DIRECTORY": str(self.directory), "TWINSITE_AOT_CACHE": "off"}
+        self.environment = {**os.environ, "TWINSITE_DIRECTORY": str(self.directory)}
         self.authorization = ""
         self.up_arguments = [
             f"--base-port={base_port}",

@@ -10,11 +10,6 @@
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
-    <file>
-      <source>${twinsite.home}/bin/build-aot-cache</source>
-      <outputDirectory>bin</outputDirectory>
-      <fileMode>0755</fileMode>
-    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -23,7 +18,6 @@
       <includes>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
-        <include>bin/aot-cache.bash</include>
         <include>bin/java-home.bash</include>
         <include>conf/**</include>
         <include>deploy/**</include>

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class JavaCommands {
     private static final String SERVER_MAIN_CLASS = "io.twinsite.server.ServerMain";
     private static final String HOME_PROPERTY = "twinsite.home";
-    private static final String AOT_CACHE_PROPERTY = "twinsite.aot-cache";
     private static final List<String> LINK_JVM_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
@@ -33,10 +32,6 @@ final class JavaCommands {
                 "@" + findNodeOptionsFile(),
                 "-Xmx" + heap.bytes(),
                 "-Djava.io.tmpdir=" + recreateTemporaryDirectory(configFile)));
-        String aotCache = System.getProperty(AOT_CACHE_PROPERTY);
-        if (aotCache != null) {
-            arguments.add("-XX:AOTCache=" + aotCache);
-        }
         arguments.addAll(jvmOptions);
         arguments.addAll(List.of(SERVER_MAIN_CLASS, "--config", configFile.toString()));
         return createCommand(createAffinityPrefix(cpus), arguments)

@@ -13,7 +13,6 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -41,9 +40,8 @@ class ReleaseIT {
     }
 
     @Test
-    void replicatesOverTlsOutsideCheckoutDespiteDamagedAotCache() throws IOException {
+    void replicatesOverTlsOutsideCheckout() throws IOException {
         installRelease();
-        Path aotCache = createDamagedAotCache();
         writeInventory();
 
         runRelease("init", "inventory.json");
@@ -70,25 +68,7 @@ class ReleaseIT {
         assertThat(clusterFile)
                 .hasContent(oldText.replace(
                         oldCluster.password(), runRelease("password").strip()));
-        assertThat(nodes)
-                .allSatisfy(node ->
-                        assertThat(node.info().arguments().orElseThrow()).contains("-XX:AOTCache=" + aotCache));
-    }
-
-    /** Trains the cache on the usage message, which is quick, and then overwrites a part of it. */
-    private Path createDamagedAotCache() throws IOException {
-        var command = createReleaseCommand().command("bash", "-c", """
-                cd 'install directory' && source bin/aot-cache.bash
-                file=$(get_aot_cache_file "$JAVA_HOME/bin/java" lib conf/node-jvm.options)
-                jvm=("$JAVA_HOME/bin/java" @conf/node-jvm.options -Xmx512m -cp "$PWD/lib/*" -XX:AOTConfiguration=profile)
-                "${jvm[@]}" -XX:AOTMode=record io.twinsite.server.ServerMain >&2
-                "${jvm[@]}" -XX:AOTMode=create "-XX:AOTCache=$file" >&2 && echo "$file"
-                """);
-        Path file = Path.of(runCommand(command).assertSuccess().stdout().strip());
-        byte[] bytes = Files.readAllBytes(file);
-        Arrays.fill(bytes, 1 << 20, bytes.length / 3, (byte) 0x55);
-        Files.delete(file);
-        return Files.write(file, bytes);
+        assertThat(nodes).allSatisfy(node -> assertThat(node.descendants()).isEmpty());
     }
 
     private void installRelease() throws IOException {
@@ -125,7 +105,6 @@ class ReleaseIT {
                 directory.resolve("install directory/bin/twinsite").toString());
         command.command().addAll(List.of(arguments));
         command.environment().put("JAVA_HOME", directory.resolve("jre").toString());
-        command.environment().put("CACHE_DIRECTORY", directory.toString());
         command.environment().put("TWINSITE_DIRECTORY", "deployment");
         command.environment()
                 .put("TWINSITE_JAVA_OPTIONS", "-Xmx512m -XX:TieredStopAtLevel=1 -Djava.io.tmpdir=" + directory);
