@@ -37,6 +37,8 @@ final class LockHolder {
     private @Nullable Operation arrivedWrite;
     private long arrivalNanos;
     private boolean isLockRequested;
+    private long lockRequestNanos;
+    private long timerDueNanos;
     private @Nullable Operation heldLock;
 
     LockHolder(Warehouse warehouse, Worker worker, int keyIndex) {
@@ -81,6 +83,7 @@ final class LockHolder {
             warehouse.endTask();
         } else {
             isLockRequested = true;
+            lockRequestNanos = System.nanoTime();
             worker.lockDocument(site, keyIndex, warehouse.getLocking().duration(), this::handleLockResponse);
         }
     }
@@ -151,12 +154,28 @@ final class LockHolder {
         requestLock();
     }
 
+    /** A lock whose release failed expires without any event of this holder. */
+    private void scheduleProbe(long dueNanos) {
+        if (dueNanos != timerDueNanos) {
+            timerDueNanos = dueNanos;
+            worker.scheduleTask(dueNanos - System.nanoTime(), () -> {
+                if (!warehouse.isStopped()) {
+                    probeWriteIfDue();
+                }
+            });
+        }
+    }
+
     /** Writes are applied in order, so probing the newest one that has arrived covers the older ones. */
     private void probeWriteIfDue() {
         Operation write = arrivedWrite;
         long dueNanos = timeline.findDueTime(arrivalNanos);
-        // The timeline is incomplete while a lock request is unanswered.
-        if (write == null || isLockRequested || dueNanos > System.nanoTime()) {
+        // The timeline is incomplete while a lock request that may have preceded the arrival is unanswered.
+        if (write == null || (isLockRequested && lockRequestNanos <= arrivalNanos)) {
+            return;
+        }
+        if (dueNanos > System.nanoTime()) {
+            scheduleProbe(dueNanos);
             return;
         }
         arrivedWrite = null;
