@@ -212,6 +212,13 @@ final class FollowerProgress {
         return isRetained && storedIndex >= log.getBaseIndex() ? storedIndex : Long.MAX_VALUE;
     }
 
+    /** Has a snapshot in progress carry its entries through {@code index}. Returns the limit on compaction until it has. */
+    long releaseSnapshotEntries(long index) {
+        return snapshot != null && snapshot.isAccepted() && index > storedIndex && snapshot.entries.requestRelease()
+                ? storedIndex
+                : Long.MAX_VALUE;
+    }
+
     FollowerStatus getStatus() {
         return new FollowerStatus(
                 peer.nodeId,
@@ -234,7 +241,11 @@ final class FollowerProgress {
     void onPeerEvent(Peer.Event event) {
         switch (event) {
             case REACHABLE -> requestProbe();
-            case UNREACHABLE -> startProbing(nextIndex);
+            case UNREACHABLE -> {
+                if (snapshot == null || !snapshot.isAccepted()) {
+                    startProbing(nextIndex);
+                }
+            }
             case RESTARTED -> {
                 matchIndex = 0;
                 barrierIndex = 0;
@@ -262,13 +273,14 @@ final class FollowerProgress {
             case SnapshotProgress progress -> {
                 if (snapshot != null) {
                     snapshot.onProgress(progress);
+                    storedIndex = snapshot.entries.getLastSentIndex();
                 } else if (state == State.PROBING) {
                     recordProgress();
                 }
             }
             case SnapshotAborted(long snapshotId) -> {
                 if (snapshot != null && snapshot.snapshotId == snapshotId) {
-                    startProbing(snapshot.snapshotIndex + 1);
+                    startProbing(snapshot.entries.getLastSentIndex() + 1);
                 }
             }
         }
@@ -277,7 +289,10 @@ final class FollowerProgress {
     /** Runs the timers, and returns whether anything is outstanding. */
     boolean tick() {
         if (!peer.isReachable()) {
-            return false;
+            if (snapshot != null && snapshot.mustBeAbandoned()) {
+                startProbing(nextIndex);
+            }
+            return snapshot != null;
         }
         startRequestedRepair();
         boolean isAwaitingReply =
@@ -467,10 +482,10 @@ final class FollowerProgress {
         if (snapshot == null) {
             if (SnapshotSender.canStart(replica)) {
                 snapshot = new SnapshotSender(replica, peer);
-                storedIndex = snapshot.snapshotIndex;
+                storedIndex = snapshot.entries.getLastSentIndex();
             }
-        } else if (snapshot.isComplete() || snapshot.isStalled()) {
-            startProbing(snapshot.snapshotIndex + 1);
+        } else if (snapshot.isComplete() || snapshot.mustBeAbandoned()) {
+            startProbing(snapshot.entries.getLastSentIndex() + 1);
         } else {
             snapshot.sendPending();
         }

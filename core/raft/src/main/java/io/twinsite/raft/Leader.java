@@ -68,6 +68,12 @@ final class Leader {
                 log.getDurableIndex(), followers.findMinimum(follower -> follower.getCompactionLimit(retention)));
     }
 
+    /** Returns the highest index up to {@code index} that may be compacted now. */
+    long limitCompaction(long index, LogRetention retention) {
+        long limit = Math.min(index, getCompactionLimit(retention));
+        return Math.min(limit, followers.findMinimum(follower -> follower.releaseSnapshotEntries(limit)));
+    }
+
     /** Returns the node to hand over to now, or 0. */
     int getReadySuccessorId() {
         return transfer.getReadySuccessorId(reads.isEmpty());

@@ -6,6 +6,6 @@ public enum LogRetention {
     ALL_MEMBERS,
     /** The members whose catch-up or snapshot is making progress. Only the leader keeps their entries. */
     PROGRESSING_MEMBERS,
-    /** No member, so a catch-up may have to start again with a snapshot. For a log store that is out of space. */
+    /** No member. A snapshot in progress then carries its {@link SnapshotEntries}. For a log store that is out of space. */
     NONE
 }

@@ -105,8 +105,18 @@ sealed interface Message
             long snapshotId, LogPosition position, MembershipRecord committed, List<LogPosition> boundaries)
             implements FromLeader {}
 
-    /** Carries one chunk. The last chunk has no data. */
-    record SnapshotChunk(long snapshotId, long chunkIndex, boolean isLast, byte[] data) implements FromLeader {}
+    record SnapshotChunk(long snapshotId, long chunkIndex, Kind kind, byte[] data) implements FromLeader {
+        enum Kind {
+            /** A chunk of the {@link SnapshotExport}. */
+            STATE,
+            /** Follows the last chunk of state, and has no data. */
+            END,
+            /** See {@link SnapshotEntries}. */
+            ENTRIES,
+            /** Asks for a {@link SnapshotProgress}. It has no data, and does not count as a chunk. */
+            PROBE
+        }
+    }
 
     record SnapshotProgress(long snapshotId, long receivedChunkCount) implements ToLeader {}
 

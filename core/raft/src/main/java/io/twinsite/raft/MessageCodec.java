@@ -60,6 +60,8 @@ final class MessageCodec {
     private static final List<DiskState> DISK_STATES =
             List.of(DiskState.UNINITIALIZED, DiskState.BOOTSTRAPPING, DiskState.INITIALIZED);
 
+    private static final List<SnapshotChunk.Kind> CHUNK_KINDS = List.of(SnapshotChunk.Kind.values());
+
     private MessageCodec() {}
 
     static void writeMessage(ByteWriter writer, Message message) {
@@ -111,7 +113,7 @@ final class MessageCodec {
             case SnapshotChunk chunk -> {
                 writeTypeAndCounter(writer, SNAPSHOT_CHUNK, chunk.snapshotId());
                 writer.writeVarLong(chunk.chunkIndex());
-                writer.writeBoolean(chunk.isLast());
+                writer.writeByte(CHUNK_KINDS.indexOf(chunk.kind()));
                 writer.writeBytes(chunk.data());
             }
             case SnapshotProgress progress -> {
@@ -180,7 +182,8 @@ final class MessageCodec {
                         MembershipRecord.readFrom(reader),
                         type == SNAPSHOT_OFFER ? List.of() : LogPosition.readList(reader));
             case SNAPSHOT_CHUNK ->
-                new SnapshotChunk(reader.readCounter(), reader.readCounter(), reader.readBoolean(), reader.readBytes());
+                new SnapshotChunk(
+                        reader.readCounter(), reader.readCounter(), readChunkKind(reader), reader.readBytes());
             case SNAPSHOT_PROGRESS -> readSnapshotProgress(reader);
             case TERM_STARTS -> new Message.TermStarts(LogPosition.readList(reader));
             case ENTRY_REQUEST -> new Message.EntryRequest(LogPosition.readFrom(reader));
@@ -277,5 +280,13 @@ final class MessageCodec {
             }
             default -> throw new MalformedDataException("unknown log entry: type=" + entry.type());
         }
+    }
+
+    private static SnapshotChunk.Kind readChunkKind(ByteReader reader) {
+        int code = reader.readByte();
+        if (code >= CHUNK_KINDS.size()) {
+            throw new MalformedDataException("unknown kind of snapshot chunk: code=" + code);
+        }
+        return CHUNK_KINDS.get(code);
     }
 }

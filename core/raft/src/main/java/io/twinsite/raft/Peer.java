@@ -1,6 +1,7 @@
 package io.twinsite.raft;
 
 import io.twinsite.model.ShardId;
+import io.twinsite.raft.flow.Budget;
 import io.twinsite.raft.flow.CatchUpSweep;
 import io.twinsite.raft.flow.PeerWindow;
 import io.twinsite.raft.flow.ReplicaLatency;
@@ -42,6 +43,11 @@ final class Peer {
     /** The window for entries read back from the log store, which therefore never delay current ones. */
     final PeerWindow catchUpWindow;
 
+    final PeerWindow snapshotWindow;
+
+    /** The imports from this peer. It gets half of the shard's, so that a second source never waits for it. */
+    final Budget snapshotImports;
+
     final CatchUpSweep catchUpSweep;
     final ReplicaLatency latency = new ReplicaLatency();
 
@@ -78,6 +84,8 @@ final class Peer {
         this.links = openOverlappingLinks();
         this.currentWindow = new PeerWindow(shard.settings.peerWindowBytes());
         this.catchUpWindow = new PeerWindow(shard.settings.peerWindowBytes() / 2);
+        this.snapshotWindow = new PeerWindow(shard.settings.peerWindowBytes() / 2);
+        this.snapshotImports = new Budget(Math.ceilDiv(shard.settings.maxConcurrentSnapshots(), 2));
         this.catchUpSweep = new CatchUpSweep(shard.settings.getMaxCatchUpLeadBytes());
     }
 
@@ -209,6 +217,7 @@ final class Peer {
         isNewProcess &= !hasSettled();
         catchUpSweep.startTick(nowMillis);
         catchUpWindow.growCapacity();
+        snapshotWindow.growCapacity();
         if (hasLostFrame && nowMillis >= nextLossEventMillis) {
             hasLostFrame = false;
             nextLossEventMillis = nowMillis + shard.settings.getRetryIntervalMillis();
@@ -225,6 +234,7 @@ final class Peer {
     void flush() {
         currentWindow.resumeWaiters();
         catchUpWindow.resumeWaiters();
+        snapshotWindow.resumeWaiters();
         if (shard.rounds.isSpareWorkDue()) {
             expediteMessages();
         }
@@ -282,6 +292,7 @@ final class Peer {
             listener.onPeerEvent(this, Event.REACHABLE);
         } else if (wasReachable && !isReachable) {
             catchUpWindow.shrinkIfMostlyUsed();
+            snapshotWindow.shrinkIfMostlyUsed();
             listener.onPeerEvent(this, Event.UNREACHABLE);
         }
     }

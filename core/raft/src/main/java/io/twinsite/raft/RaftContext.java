@@ -23,7 +23,6 @@ final class RaftContext implements LinkHost {
     private static final int IDLE_PAYLOAD_DIVISOR = 4;
 
     private static final long NANOS_PER_MILLI = 1_000_000;
-    private static final long MILLIS_PER_SECOND = 1_000;
 
     final int nodeId;
     final ShardId shardId;
@@ -49,7 +48,7 @@ final class RaftContext implements LinkHost {
 
     final Budget cacheBytes;
     final PayloadPool payloads;
-    final Budget snapshotBytes;
+
     final Budget snapshotExports;
     final Budget snapshotImports;
     final Budget automaticTransfers = new Budget(LeadershipTransfer.MAX_STARTS_PER_TICK);
@@ -108,7 +107,7 @@ final class RaftContext implements LinkHost {
         this.applyQueue = new ApplyQueue(settings.groupIdLimit());
         this.cacheBytes = new Budget(settings.entryCacheBytes());
         this.payloads = new PayloadPool(settings.entryCacheBytes() / IDLE_PAYLOAD_DIVISOR);
-        this.snapshotBytes = new Budget(getSnapshotBytes(settings.getHeartbeatIntervalMillis()));
+
         this.snapshotExports = new Budget(settings.maxConcurrentSnapshots());
         this.snapshotImports = new Budget(settings.maxConcurrentSnapshots());
         this.lastTickMillis = clock.getMonotonicNanos() / NANOS_PER_MILLI;
@@ -158,7 +157,7 @@ final class RaftContext implements LinkHost {
         long elapsedMillis = Math.min(tickMillis - lastTickMillis, settings.getHeartbeatIntervalMillis());
         lastTickMillis = tickMillis;
         nowMillis += elapsedMillis;
-        snapshotBytes.release(getSnapshotBytes(elapsedMillis));
+
         automaticTransfers.release(LeadershipTransfer.MAX_STARTS_PER_TICK);
     }
 
@@ -196,9 +195,5 @@ final class RaftContext implements LinkHost {
 
     void setEligibleByHost(boolean isEligible) {
         isEligibleByHost = isEligible;
-    }
-
-    private long getSnapshotBytes(long durationMillis) {
-        return settings.snapshotBytesPerSecond() / MILLIS_PER_SECOND * durationMillis;
     }
 }

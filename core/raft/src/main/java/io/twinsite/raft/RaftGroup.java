@@ -185,6 +185,11 @@ final class RaftGroup implements ReplicatedLog {
     void receive(Peer sender, Envelope envelope) {
         if (follower.snapshots.isFinishing() && envelope.message() instanceof Message.Append) {
             follower.snapshots.reportFinishing(sender);
+        } else if (follower.snapshots.isFinishing()
+                && envelope.message() instanceof Message.SnapshotChunk chunk
+                && envelope.term() == replica.getTerm()
+                && sender.nodeId == follower.getLeaderId()) {
+            follower.snapshots.onChunk(sender, chunk);
         }
         if (isAwaitingSync || isSuspended()) {
             return;
@@ -325,12 +330,16 @@ final class RaftGroup implements ReplicatedLog {
         }
         replica.saveTermStarts(TermBoundaries.listBoundaries(replica));
         // Without a leader to replace the state, the unapplied entries may be the last copy.
-        if (replica.isDamaged() && retention == LogRetention.NONE && leader == null && follower.getLeaderId() != 0) {
+        if (replica.isDamaged()
+                && retention == LogRetention.NONE
+                && leader == null
+                && follower.getLeaderId() != 0
+                && !follower.snapshots.isActive()) {
             replica.log.compactThrough(replica.getCommitIndex());
         }
         long index = Math.min(durableIndex, Math.min(replica.getAppliedIndex(), replica.getCommitIndex()));
         if (leader != null) {
-            index = Math.min(index, leader.getCompactionLimit(retention));
+            index = leader.limitCompaction(index, retention);
         } else if (retention == LogRetention.ALL_MEMBERS) {
             index = retentionTracker.limitCompaction(index, follower.getLeaderId());
         }

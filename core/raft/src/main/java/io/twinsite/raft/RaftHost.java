@@ -58,7 +58,7 @@ public interface RaftHost {
         return true;
     }
 
-    /** Returns whether a snapshot import may begin or continue now. If not, the leader repeats its message. */
+    /** Returns whether a snapshot import may begin or continue now. If not, its next chunk waits. */
     default boolean canImportSnapshot(int groupId) {
         return true;
     }

@@ -11,7 +11,6 @@ import io.twinsite.raft.link.LinkSettings;
  * @param peerWindowBytes unacknowledged entry bytes per peer
  * @param entryCacheBytes the cache size above which applied entries are no longer retained for slow followers
  * @param maxConcurrentSnapshots the limit on exports, and separately on imports
- * @param snapshotBytesPerSecond the rate limit of all exports together
  */
 public record RaftSettings(
         int groupIdLimit,
@@ -19,8 +18,7 @@ public record RaftSettings(
         int peerWindowBytes,
         long entryCacheBytes,
         int snapshotChunkBytes,
-        int maxConcurrentSnapshots,
-        long snapshotBytesPerSecond) {
+        int maxConcurrentSnapshots) {
     public static final int DEFAULT_ELECTION_TIMEOUT_MILLIS = 500;
     private static final int MIN_ELECTION_TIMEOUT_MILLIS = 100;
     private static final int HEARTBEATS_PER_TIMEOUT = 5;
@@ -37,12 +35,10 @@ public record RaftSettings(
         requireAtLeast("entryCacheBytes", entryCacheBytes, 0);
         requireAtLeast("snapshotChunkBytes", snapshotChunkBytes, 1);
         requireAtLeast("maxConcurrentSnapshots", maxConcurrentSnapshots, 1);
-        requireAtLeast("snapshotBytesPerSecond", snapshotBytesPerSecond, 1000);
     }
 
     public static RaftSettings createDefault(int groupIdLimit) {
-        return new RaftSettings(
-                groupIdLimit, DEFAULT_ELECTION_TIMEOUT_MILLIS, 4 * MIB, 32L * MIB, MIB / 4, 4, 32L * MIB);
+        return new RaftSettings(groupIdLimit, DEFAULT_ELECTION_TIMEOUT_MILLIS, 4 * MIB, 32L * MIB, MIB / 4, 16);
     }
 
     public RaftSettings withElectionTimeoutMillis(int timeoutMillis) {
@@ -52,8 +48,7 @@ public record RaftSettings(
                 peerWindowBytes,
                 entryCacheBytes,
                 snapshotChunkBytes,
-                maxConcurrentSnapshots,
-                snapshotBytesPerSecond);
+                maxConcurrentSnapshots);
     }
 
     LinkSettings toLinkSettings() {

@@ -235,6 +235,14 @@ final class Replica {
         return stateMachine.importSnapshot(index);
     }
 
+    /** Replaces the log with one that follows the snapshot being imported. The replica is damaged until that is installed. */
+    void restartLogAfterSnapshot(LogPosition position) {
+        long oldAppliedIndex = appliedIndex;
+        resetLog(position);
+        appliedIndex = oldAppliedIndex;
+        detectMissingEntries();
+    }
+
     /** See {@link StateMachine#resumeImport}. */
     boolean resumeImport(SnapshotImport.Listener listener) {
         isImporting = stateMachine.resumeImport(listener);

@@ -4,31 +4,37 @@ import io.twinsite.raft.Message.SnapshotAborted;
 import io.twinsite.raft.Message.SnapshotChunk;
 import io.twinsite.raft.Message.SnapshotOffer;
 import io.twinsite.raft.Message.SnapshotProgress;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Imports a snapshot into a replica whose log the leader can no longer extend.
  *
  * <p>The log stays until the snapshot is durable, and the state machine stages the chunks. An interrupted transfer
- * therefore leaves the replica as it was.
+ * therefore leaves the replica as it was, unless the leader had to send {@link SnapshotEntries}.
  */
 final class SnapshotReceiver {
     private static final class Transfer {
         final SnapshotOffer offer;
         final long term;
-
+        final Peer leader;
         long receivedChunkCount;
 
-        /** The leader whose latest chunk is not yet acknowledged, because the host could not store the next one. */
+        /** The index of the snapshot, or of the last entry that has followed it. */
+        long lastIndex;
+
+        /** The next chunk, while the host cannot store it. */
         @Nullable
-        Peer waitingLeader;
+        SnapshotChunk waitingChunk;
 
         /** Null until earlier writes are durable, because one of them may still clear the state machine. */
         @Nullable
         SnapshotImport target;
 
-        Transfer(SnapshotOffer offer, long term) {
+        Transfer(SnapshotOffer offer, long term, Peer leader) {
             this.offer = offer;
+            this.leader = leader;
+            this.lastIndex = offer.position().index();
             this.term = term;
         }
     }
@@ -37,7 +43,9 @@ final class SnapshotReceiver {
     private final RaftContext shard;
     private final Runnable onImportEnded;
     private @Nullable Transfer transfer;
-    private @Nullable SnapshotProgress lastProgress;
+    /** The complete transfer whose state is being installed. */
+    private @Nullable Transfer finishingTransfer;
+
     private boolean isFinishing;
     private long lastProgressMillis;
 
@@ -54,8 +62,8 @@ final class SnapshotReceiver {
 
     /** Keeps a leader that probes during a long {@link SnapshotImport#finish} from compacting the entries after it. */
     void reportFinishing(Peer leader) {
-        if (lastProgress != null) {
-            replica.send(leader, lastProgress);
+        if (finishingTransfer != null) {
+            replica.send(leader, describeProgress(finishingTransfer));
         }
     }
 
@@ -73,22 +81,22 @@ final class SnapshotReceiver {
         if (transfer != null
                 && transfer.term == replica.getTerm()
                 && transfer.offer.snapshotId() >= offer.snapshotId()) {
-            replica.sendWhenDurable(
-                    leader, new SnapshotProgress(transfer.offer.snapshotId(), transfer.receivedChunkCount));
+            replica.sendWhenDurable(leader, describeProgress(transfer));
             return false;
         }
         abortImport();
-        if (!shard.snapshotImports.isAvailable()) {
+        if (!shard.snapshotImports.isAvailable() || !leader.snapshotImports.isAvailable()) {
             return false;
         }
         shard.snapshotImports.acquire(1);
+        leader.snapshotImports.acquire(1);
         replica.adoptCommitted(offer.committed());
         LogPosition position = offer.position();
         if (position.index() <= replica.log.getLastIndex() && !replica.log.hasEntry(position)) {
             // After a crash, a forced recovery could otherwise apply these uncommitted entries to the snapshot.
             var _ = replica.tryTruncateLog(position.index());
         }
-        var newTransfer = new Transfer(offer, replica.getTerm());
+        var newTransfer = new Transfer(offer, replica.getTerm(), leader);
         transfer = newTransfer;
         lastProgressMillis = shard.getNowMillis();
         shard.durability.runWhenDurable(() -> {
@@ -101,49 +109,60 @@ final class SnapshotReceiver {
     }
 
     void onChunk(Peer leader, SnapshotChunk chunk) {
-        Transfer current = transfer;
+        Transfer current = isFinishing ? finishingTransfer : transfer;
         if (current == null || current.term != replica.getTerm() || current.offer.snapshotId() != chunk.snapshotId()) {
             replica.send(leader, new SnapshotAborted(chunk.snapshotId()));
+        } else if (current.target == null || current.waitingChunk != null) {
             return;
-        }
-        SnapshotImport target = current.target;
-        if (target == null) {
-            return;
-        }
-        if (chunk.chunkIndex() == current.receivedChunkCount) {
-            current.receivedChunkCount++;
+        } else if (chunk.kind() == SnapshotChunk.Kind.PROBE || chunk.chunkIndex() != current.receivedChunkCount) {
             lastProgressMillis = shard.getNowMillis();
-            if (chunk.isLast()) {
-                finishImport(target, current.offer);
-            } else {
-                target.writeChunk(chunk.data());
-            }
+            replica.send(leader, describeProgress(current));
+        } else if (shard.host.canImportSnapshot(replica.groupId)) {
+            storeChunk(current, chunk);
+        } else if (!isFinishing && chunk.data().length <= 2L * shard.settings.snapshotChunkBytes()) {
+            // A larger one counts as lost, so that the waiting chunks take little memory.
+            current.waitingChunk = chunk;
         }
-        lastProgress = new SnapshotProgress(chunk.snapshotId(), current.receivedChunkCount);
-        current.waitingLeader = leader;
-        acknowledgeChunk(current);
     }
 
-    /** {@link StorageBackpressure} would drop an early chunk, which the leader repeats only after an election timeout. */
-    private void acknowledgeChunk(Transfer current) {
-        if (current.waitingLeader != null
-                && (!current.equals(transfer) || shard.host.canImportSnapshot(replica.groupId))) {
-            replica.send(
-                    current.waitingLeader,
-                    new SnapshotProgress(current.offer.snapshotId(), current.receivedChunkCount));
-            current.waitingLeader = null;
+    private void storeChunk(Transfer current, SnapshotChunk chunk) {
+        SnapshotImport target = Objects.requireNonNull(current.target);
+        current.waitingChunk = null;
+        current.receivedChunkCount++;
+        lastProgressMillis = shard.getNowMillis();
+        replica.send(current.leader, describeProgress(current));
+        switch (chunk.kind()) {
+            case STATE -> target.writeChunk(chunk.data());
+            case END -> finishImport(current, target);
+            case ENTRIES -> storeEntries(current, chunk.data());
+            case PROBE -> throw new IllegalArgumentException("a probe is not stored: snapshotId=" + chunk.snapshotId());
         }
+    }
+
+    private void storeEntries(Transfer current, byte[] chunk) {
+        if (!replica.log.hasEntry(current.offer.position())) {
+            replica.restartLogAfterSnapshot(current.offer.position());
+            replica.saveTermStarts(current.offer.boundaries());
+        }
+        current.lastIndex = SnapshotEntries.storeChunk(replica, current.lastIndex, chunk);
+    }
+
+    private static SnapshotProgress describeProgress(Transfer current) {
+        return new SnapshotProgress(current.offer.snapshotId(), current.receivedChunkCount);
     }
 
     /** Aborts a stalled import, and returns whether one is still running. */
     boolean tick() {
-        if (transfer != null && transfer.term == replica.getTerm()) {
-            acknowledgeChunk(transfer);
+        if (transfer != null
+                && transfer.waitingChunk != null
+                && transfer.term == replica.getTerm()
+                && shard.host.canImportSnapshot(replica.groupId)) {
+            storeChunk(transfer, transfer.waitingChunk);
         }
         if (transfer != null && shard.getNowMillis() - lastProgressMillis >= shard.settings.getStallTimeoutMillis()) {
             abortImport();
         }
-        return transfer != null;
+        return isActive();
     }
 
     void abortImport() {
@@ -155,24 +174,30 @@ final class SnapshotReceiver {
             replica.abandonImport();
         }
 
-        transfer = null;
-        shard.snapshotImports.release(1);
+        releaseSlot(transfer);
         // A crash could still restore the state from before the import, which a later removal must not leave behind.
         if (!replica.hasData()) {
             replica.discardData();
         }
     }
 
-    private void finishImport(SnapshotImport target, SnapshotOffer offer) {
-        transfer = null;
+    private void finishImport(Transfer current, SnapshotImport target) {
         isFinishing = true;
+        finishingTransfer = current;
         // Releasing the slot now lets many imports share one flush of the engine.
+        releaseSlot(current);
+        target.finish(isInstalled -> endImport(isInstalled, current.offer));
+    }
+
+    private void releaseSlot(Transfer current) {
+        transfer = null;
         shard.snapshotImports.release(1);
-        target.finish(isInstalled -> endImport(isInstalled, offer));
+        current.leader.snapshotImports.release(1);
     }
 
     private void endImport(boolean isInstalled, @Nullable SnapshotOffer offer) {
         isFinishing = false;
+        finishingTransfer = null;
         if (isInstalled) {
             replica.completeImport(offer == null ? null : offer.position());
             if (offer != null && !offer.boundaries().isEmpty()) {

@@ -12,8 +12,7 @@ final class StorageBackpressure {
         }
         return switch (envelope.message()) {
             case Message.Append append -> mustIgnoreAppend(replica, append);
-            case Message.SnapshotOffer _, Message.SnapshotChunk _ ->
-                !replica.shard.host.canImportSnapshot(replica.groupId);
+            case Message.SnapshotOffer _ -> !replica.shard.host.canImportSnapshot(replica.groupId);
             default -> false;
         };
     }

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatchUpSweepTest {
-    private static final RaftSettings SETTINGS = new RaftSettings(6, 500, 2_000, 50_000, 256, 1, 10_000);
+    private static final RaftSettings SETTINGS = new RaftSettings(6, 500, 2_000, 50_000, 256, 1);
 
     // Node 1 leads both groups.
     private static final int BUSY_GROUP = 0;

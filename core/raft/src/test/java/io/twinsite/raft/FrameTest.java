@@ -69,7 +69,7 @@ class FrameTest {
             new Admission(13),
             new SnapshotOffer(14, POSITION, RECORD, List.of()),
             new SnapshotOffer(14, POSITION, RECORD, List.of(new LogPosition(3, 9), new LogPosition(1, 8))),
-            new SnapshotChunk(14, 2, true, new byte[] {3}),
+            new SnapshotChunk(14, 2, SnapshotChunk.Kind.ENTRIES, new byte[] {3}),
             new SnapshotProgress(14, 3),
             new Message.EntryRequest(POSITION),
             new Message.RetainedLog(POSITION),

@@ -117,7 +117,7 @@ class LeadershipTest {
 
     @Test
     void returnsLeadershipToResumedNodeWhileOtherGroupsCatchUp() {
-        var slowCluster = SimulatedCluster.startConverged(3, new RaftSettings(3, 500, 20_000, 50_000, 256, 1, 10_000));
+        var slowCluster = SimulatedCluster.startConverged(3, new RaftSettings(3, 500, 20_000, 50_000, 256, 1));
         slowCluster.loop.advanceTime(5_000);
         SimulatedNode node = slowCluster.getNode(3);
         slowCluster.network.isolateNode(node.nodeId);
@@ -135,8 +135,7 @@ class LeadershipTest {
     @ParameterizedTest
     @ValueSource(ints = {50_000, 50_000_000})
     void returnsLeadershipToRestartedNodeOnlyAfterCatchUpOfOtherGroups(int entryCacheBytes) {
-        var slowCluster =
-                SimulatedCluster.startConverged(3, new RaftSettings(3, 500, 20_000, entryCacheBytes, 256, 1, 10_000));
+        var slowCluster = SimulatedCluster.startConverged(3, new RaftSettings(3, 500, 20_000, entryCacheBytes, 256, 1));
         SimulatedNode node = slowCluster.getNode(3);
         node.killProcess();
         slowCluster.waitUntil(() -> List.of(1, 2).contains(slowCluster.findLeaderId(2)));
@@ -232,7 +231,7 @@ class LeadershipTest {
     /** Node 3 is the preferred leader of group 2, whose replay takes about 1.2 s. */
     private static SimulatedCluster startClusterWithUnflushedEntries(int electionTimeoutMillis) {
         var replayCluster = SimulatedCluster.startConverged(
-                3, new RaftSettings(3, electionTimeoutMillis, 4 << 20, 32 << 20, 256, 1, 10_000));
+                3, new RaftSettings(3, electionTimeoutMillis, 4 << 20, 32 << 20, 256, 1));
         replayCluster.commitValues(2, REPLAY_ENTRY_COUNT);
         replayCluster.waitUntilConverged();
         return replayCluster;

@@ -12,7 +12,7 @@ class ProposalOutcomeTest {
     private static final int ENTRY_CACHE_BYTES = 50_000;
 
     private final SimulatedCluster cluster =
-            SimulatedCluster.startConverged(5, new RaftSettings(1, 500, 4 << 20, ENTRY_CACHE_BYTES, 256, 1, 10_000));
+            SimulatedCluster.startConverged(5, new RaftSettings(1, 500, 4 << 20, ENTRY_CACHE_BYTES, 256, 1));
     private final SimulatedNode firstLeader = cluster.getNode(1);
 
     @Test

@@ -40,10 +40,13 @@ final class RandomSimulation {
 
     RandomSimulation(long seed) {
         random = new SplittableRandom(seed);
-        var smallLimits = new RaftSettings(GROUP_COUNT, 200, 2_000, random.nextInt(4_000), 256, 1, 50_000);
+        var smallLimits = new RaftSettings(GROUP_COUNT, 200, 2_000, random.nextInt(4_000), 256, 1);
         cluster = new SimulatedCluster(
                 random, NODE_COUNT, random.nextInt(4) == 0 ? RaftSettings.createDefault(GROUP_COUNT) : smallLimits);
-        cluster.nodes.forEach(node -> node.isStagingImports = (seed + node.nodeId) % 4 != 0);
+        if (cluster.settings.equals(smallLimits)) {
+cluster.exportBytesPerSecond = 50_000;
+}
+cluster.nodes.forEach(node -> node.isStagingImports = (seed + node.nodeId) % 4 != 0);
         cluster.nodes.forEach(node -> node.allowsPacing = true);
         diskFaults = new DiskFaultInjector(cluster);
         hasDiskFaults = random.nextInt(4) != 0;

@@ -10,6 +10,7 @@ import io.twinsite.raft.flow.ApplyQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,10 +20,15 @@ class ReplicationTest {
     private static final int WINDOW_BYTES = 20_000;
     private static final int SNAPSHOT_BYTES_PER_SECOND = 10_000;
 
-    private final SimulatedCluster cluster = SimulatedCluster.startConverged(
-            3, new RaftSettings(GROUP_COUNT, 500, WINDOW_BYTES, 50_000, 256, 1, SNAPSHOT_BYTES_PER_SECOND));
+    private final SimulatedCluster cluster =
+            SimulatedCluster.startConverged(3, new RaftSettings(GROUP_COUNT, 500, WINDOW_BYTES, 50_000, 256, 1));
     private final SimulatedNode leader = cluster.getNode(1);
     private final SimulatedNode follower = cluster.getNode(3);
+
+    @BeforeEach
+    void limitExportRate() {
+        cluster.exportBytesPerSecond = SNAPSHOT_BYTES_PER_SECOND;
+    }
 
     @Test
     void deliversCommitIndexAfterWaitingForNextAppendAndReadsNothingBack() {
@@ -152,23 +158,31 @@ class ReplicationTest {
     }
 
     @Test
-    void countsRepeatedChunksAgainstSnapshotRate() {
-        var slowCluster =
-                SimulatedCluster.startConverged(3, new RaftSettings(1, 500, WINDOW_BYTES, 50_000, 4_000, 1, 1_000));
-        slowCluster.getNode(3).killProcess();
-        slowCluster.commitValues(0, 500);
-        slowCluster.waitUntilConverged();
-        slowCluster.getRunningNodes().forEach(node -> node.compactLogs(LogRetention.PROGRESSING_MEMBERS));
-        var droppedChunks = new ArrayList<Message>();
-        slowCluster.network.dropFilter =
-                message -> message instanceof Message.SnapshotChunk && droppedChunks.add(message);
+    void repeatsChunkOnlyAfterProbeShowsItsLoss() {
+        compactBehindStoppedFollower(List.of(0), 500);
+        var droppedKinds = new ArrayList<Message.SnapshotChunk.Kind>();
+        cluster.network.dropFilter =
+                message -> message instanceof Message.SnapshotChunk chunk && droppedKinds.add(chunk.kind());
 
-        slowCluster.getNode(3).startProcess();
-        slowCluster.loop.advanceTime(7_000);
+        cluster.loop.advanceTime(7_000);
 
-        assertThat(droppedChunks).hasSize(2);
-        slowCluster.network.clearFaults();
-        slowCluster.waitUntilConverged();
+        assertThat(droppedKinds).containsOnlyOnce(Message.SnapshotChunk.Kind.STATE);
+        cluster.network.clearFaults();
+        cluster.waitUntilConverged();
+        assertThat(cluster.getEventCount("import started")).isEqualTo(1);
+    }
+
+    @Test
+    void resumesSnapshotAfterLostConnection() {
+        compactBehindStoppedFollower(List.of(0), 5_000);
+        cluster.waitUntil(() -> follower.stateMachines.get(0).getStagedValueCount() > 2_500);
+
+        cluster.network.isolateNode(follower.nodeId);
+        cluster.loop.advanceTime(5_000);
+        cluster.network.healLinks();
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.getEventCount("import started")).isEqualTo(1);
     }
 
     @Test

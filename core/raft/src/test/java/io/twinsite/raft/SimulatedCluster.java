@@ -25,6 +25,9 @@ final class SimulatedCluster {
     final Map<String, Long> eventCounts = new TreeMap<>();
     final RandomGenerator random;
     final RaftSettings settings;
+    /** The rate at which each export reads the disk. */
+    long exportBytesPerSecond = 1_000_000_000;
+
     private long lastValue;
 
     SimulatedCluster(RandomGenerator random, int nodeCount, RaftSettings settings) {

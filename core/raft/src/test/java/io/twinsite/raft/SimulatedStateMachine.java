@@ -183,6 +183,13 @@ final class SimulatedStateMachine implements StateMachine {
         openExportCount++;
         var remainingValues = new ArrayDeque<>(values.subList(0, (int) getAppliedIndex()));
         return new SnapshotExport() {
+            private long loadedMillis = cluster.loop.getNowMillis();
+
+            @Override
+            public boolean isLoading() {
+                return cluster.loop.getNowMillis() < loadedMillis;
+            }
+
             @Override
             public byte[] readChunk(int targetBytes) {
                 if (hasLatentDamage) {
@@ -193,6 +200,7 @@ final class SimulatedStateMachine implements StateMachine {
                 while (!remainingValues.isEmpty() && writer.getSize() < targetBytes) {
                     writer.writeLong(remainingValues.removeFirst());
                 }
+                loadedMillis += 1_000L * writer.getSize() / cluster.exportBytesPerSecond;
                 if (writer.getSize() == 0) {
                     cluster.countEvent("state read in full");
                 }

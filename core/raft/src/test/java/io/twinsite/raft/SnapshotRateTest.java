@@ -2,8 +2,9 @@ package io.twinsite.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import io.twinsite.raft.GroupStatus.FollowerStatus;
-import io.twinsite.testing.ExpectedFailure;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,10 +21,15 @@ class SnapshotRateTest {
     private static final long WRITE_INTERVAL_MILLIS = 20;
     private static final long TIMEOUT_MILLIS = 60_000;
 
-    private final SimulatedCluster cluster = SimulatedCluster.startConverged(
-            3, new RaftSettings(1, 500, 20_000, 50_000, 256, 1, SNAPSHOT_BYTES_PER_SECOND));
+    private final SimulatedCluster cluster =
+            SimulatedCluster.startConverged(3, new RaftSettings(1, 500, 20_000, 50_000, 256, 1));
     private final SimulatedNode leader = cluster.getNode(1);
     private final SimulatedNode follower = cluster.getNode(3);
+
+    @BeforeEach
+    void limitExportRate() {
+        cluster.exportBytesPerSecond = SNAPSHOT_BYTES_PER_SECOND;
+    }
 
     @ParameterizedTest
     @EnumSource(names = {"ALL_MEMBERS", "PROGRESSING_MEMBERS"})
@@ -38,19 +44,38 @@ class SnapshotRateTest {
 
     /** The leader's log is at a limit that overrides the retention for a snapshot in progress. */
     @Test
-    @ExpectedFailure(messagePattern = "milliseconds until the follower has caught up")
     void catchesUpIfCompactionIsForcedThroughoutTransfer() {
         compactBehindIsolatedFollower();
 
         writeUntilCaughtUp(TRANSFER_MILLIS / 2, LogRetention.NONE);
+
+        assertThat(cluster.getEventCount("import started")).isEqualTo(1);
+        cluster.waitUntilConverged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void survivesCrashOfEitherEndWhileEntriesAccompanySnapshot(int crashedNodeId) {
+        compactBehindIsolatedFollower();
+        cluster.waitUntil(() -> {
+            cluster.tryProposeValue(GROUP);
+            leader.compactLogs(LogRetention.NONE);
+            return cluster.getStatus(follower.nodeId, GROUP).damage() != null;
+        });
+
+        cluster.getNode(crashedNodeId).killProcess();
+        cluster.getNode(crashedNodeId).startProcess();
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.getValues(3, GROUP)).hasSizeGreaterThan(VALUE_COUNT).isEqualTo(cluster.getValues(2, GROUP));
     }
 
     /** The two leaders offer twice as many snapshots as the follower imports at once, so offers time out. */
     @Test
     void readsEachStateOnceIfOffersWaitForImportSlots() {
         int groupCount = 6;
-        var manyGroups =
-                SimulatedCluster.startConverged(3, new RaftSettings(groupCount, 500, 20_000, 50_000, 256, 2, 1_000));
+        var manyGroups = SimulatedCluster.startConverged(3, new RaftSettings(groupCount, 500, 20_000, 50_000, 256, 2));
+        manyGroups.exportBytesPerSecond = 1_000;
         manyGroups.getNode(3).killProcess();
         manyGroups.loop.advanceTime(1_000);
         manyGroups.getGroupIds().forEach(groupId -> manyGroups.commitValues(groupId, 1_500));
@@ -65,8 +90,9 @@ class SnapshotRateTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "(?s)Liveness: timeoutMillis=60000.*isReceivingSnapshot=true.*")
     void convergesWithinSixtySecondsWithoutWrites() {
+        // Only the disk and the network limit the rate.
+        cluster.exportBytesPerSecond = 100 * SNAPSHOT_BYTES_PER_SECOND;
         cluster.commitValues(GROUP, 15 * VALUE_COUNT);
         compactBehindIsolatedFollower();
 

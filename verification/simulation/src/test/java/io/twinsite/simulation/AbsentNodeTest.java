@@ -35,7 +35,7 @@ class AbsentNodeTest {
     final ScenarioCluster scenario = new ScenarioCluster(
             StoreSettings.DEFAULTS,
             new RaftSettings(
-                    ScenarioCluster.PARTITION_COUNT, 500, 4 << 20, 64 << 10, 16 << 10, 4, SNAPSHOT_BYTES_PER_SECOND),
+                    ScenarioCluster.PARTITION_COUNT, 500, 4 << 20, 64 << 10, 16 << 10, 4),
             WAL);
 
     private final SimulatedCluster cluster = scenario.getCluster();

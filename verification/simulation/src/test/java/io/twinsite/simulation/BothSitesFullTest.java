@@ -140,7 +140,6 @@ class BothSitesFullTest {
                 32 << 10,
                 defaults.entryCacheBytes(),
                 8 << 10,
-                defaults.maxConcurrentSnapshots(),
-                defaults.snapshotBytesPerSecond());
+                defaults.maxConcurrentSnapshots());
     }
 }

@@ -39,7 +39,7 @@ class ShardMemoryTest {
     @RegisterExtension
     final ScenarioCluster scenario = new ScenarioCluster(
             StoreSettings.DEFAULTS.withMemoryBudgets(MAX_PENDING_BYTES, 4096).withEntryFragmentBytes(16 << 10),
-            new RaftSettings(PARTITION_COUNT, 500, 128 << 10, 256 << 10, 64 << 10, 4, 32 << 20),
+            new RaftSettings(PARTITION_COUNT, 500, 128 << 10, 256 << 10, 64 << 10, 4),
             new WalOptions(1, MAX_PENDING_BYTES, 128));
 
     private final SimulatedCluster cluster = scenario.getCluster();

@@ -37,7 +37,6 @@ class SlowDiskHandoverTest {
                 defaults.peerWindowBytes(),
                 /* entryCacheBytes= */ 0,
                 defaults.snapshotChunkBytes(),
-                defaults.maxConcurrentSnapshots(),
-                defaults.snapshotBytesPerSecond());
+                defaults.maxConcurrentSnapshots());
     }
 }

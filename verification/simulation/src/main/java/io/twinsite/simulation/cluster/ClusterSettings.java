@@ -103,8 +103,7 @@ public record ClusterSettings(
                 scheduler.pickElement(List.of(8 << 10, defaults.peerWindowBytes())),
                 scheduler.pickElement(List.of(0L, defaults.entryCacheBytes())),
                 scheduler.pickElement(List.of(1 << 10, defaults.snapshotChunkBytes())),
-                scheduler.pickElement(List.of(1, defaults.maxConcurrentSnapshots())),
-                scheduler.pickElement(List.of(256L << 10, defaults.snapshotBytesPerSecond())));
+                scheduler.pickElement(List.of(1, defaults.maxConcurrentSnapshots())));
     }
 
     private static StoreSettings drawStoreSettings(Scheduler scheduler) {
