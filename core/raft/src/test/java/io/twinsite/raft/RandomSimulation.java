@@ -44,9 +44,9 @@ final class RandomSimulation {
         cluster = new SimulatedCluster(
                 random, NODE_COUNT, random.nextInt(4) == 0 ? RaftSettings.createDefault(GROUP_COUNT) : smallLimits);
         if (cluster.settings.equals(smallLimits)) {
-cluster.exportBytesPerSecond = 50_000;
-}
-cluster.nodes.forEach(node -> node.isStagingImports = (seed + node.nodeId) % 4 != 0);
+            cluster.exportBytesPerSecond = 50_000;
+        }
+        cluster.nodes.forEach(node -> node.isStagingImports = (seed + node.nodeId) % 4 != 0);
         cluster.nodes.forEach(node -> node.allowsPacing = true);
         diskFaults = new DiskFaultInjector(cluster);
         hasDiskFaults = random.nextInt(4) != 0;

@@ -2,12 +2,12 @@ package io.twinsite.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import io.twinsite.raft.GroupStatus.FollowerStatus;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower needs a snapshot whose transfer is slow, compared with the leader's log retention or with 60 s. */
 class SnapshotRateTest {

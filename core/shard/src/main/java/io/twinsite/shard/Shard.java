@@ -180,6 +180,7 @@ public final class Shard implements AutoCloseable {
         admission = new AdmissionController(requestExecutor, scheduler.getQueue(WorkClass.CLIENT), id.count());
         scheduler.getPressure().setSource(PressureSource.THREAD, admission::getThreadPressure);
         scheduler.getPressure().setSource(PressureSource.UNSYNCED, persistence::getUnsyncedPressure);
+        scheduler.getPressure().setSource(PressureSource.CLEANER, persistence::getCleanerPressure);
         recordRepairer = new RecordRepairer(
                 settings.self(),
                 environment.clock(),

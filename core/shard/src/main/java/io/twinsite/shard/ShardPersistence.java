@@ -15,6 +15,9 @@ import io.twinsite.storage.wal.WriteAheadLog;
 final class ShardPersistence {
     private static final long MAX_PENDING_WAL_BYTES = 128L << 20;
 
+    /** The cleaner's debt that raises the pressure by each level: 1 GiB of full-size segments. */
+    private static final int DEBT_SEGMENTS_PER_LEVEL = 32;
+
     private final WriteAheadLog wal;
     private final ShardLog log;
     private final ShardStorage storage;
@@ -50,6 +53,14 @@ final class ShardPersistence {
             reportedBatchNumber = durableBatchNumber;
             raft.onBatchDurable(durableBatchNumber);
         }
+    }
+
+    PressureLevel getCleanerPressure() {
+        return switch (storage.getCleanerDebtSegmentCount() / DEBT_SEGMENTS_PER_LEVEL) {
+            case 0 -> PressureLevel.NORMAL;
+            case 1 -> PressureLevel.HIGH;
+            default -> PressureLevel.CRITICAL;
+        };
     }
 
     void tick(long nowNanos) {

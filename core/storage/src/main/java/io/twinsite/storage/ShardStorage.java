@@ -53,6 +53,9 @@ public interface ShardStorage {
     /** Returns whether pressure is close, so that work which can wait should leave the remaining room to clients. */
     boolean isNearPressure();
 
+    /** Returns the number of segments by which the node's writes have outrun its cleaner, since that last had time to spare. */
+    int getCleanerDebtSegmentCount();
+
     /** Returns about the size of all changes since the engine was opened, flushed or not. */
     long getTotalChangeBytes();
 

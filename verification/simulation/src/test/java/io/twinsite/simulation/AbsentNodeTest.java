@@ -25,7 +25,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class AbsentNodeTest {
     private static final int DOCUMENT_COUNT = 1_500;
     private static final int MISSED_WRITE_COUNT = 300;
-    private static final int SNAPSHOT_BYTES_PER_SECOND = 256 << 10;
+    /** A snapshot takes one round trip per document. */
+    private static final int SNAPSHOT_CHUNK_BYTES = 1 << 10;
+
     private static final WalOptions WAL = new WalOptions(1, 64 << 10, 4);
 
     /** The configured segments, the active one, the prepared one, and the spare files. */
@@ -34,8 +36,7 @@ class AbsentNodeTest {
     @RegisterExtension
     final ScenarioCluster scenario = new ScenarioCluster(
             StoreSettings.DEFAULTS,
-            new RaftSettings(
-                    ScenarioCluster.PARTITION_COUNT, 500, 4 << 20, 64 << 10, 16 << 10, 4),
+            new RaftSettings(ScenarioCluster.PARTITION_COUNT, 500, 4 << 20, 64 << 10, SNAPSHOT_CHUNK_BYTES, 4),
             WAL);
 
     private final SimulatedCluster cluster = scenario.getCluster();

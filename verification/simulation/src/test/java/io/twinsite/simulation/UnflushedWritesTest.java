@@ -30,8 +30,7 @@ class UnflushedWritesTest {
     final ScenarioCluster scenario = new ScenarioCluster(
             3,
             StoreSettings.DEFAULTS,
-            // A node without spare space has a short log, so snapshots occur. They are scaled to the reserve.
-            new RaftSettings(ScenarioCluster.PARTITION_COUNT, 500, 4 << 20, 32 << 20, 16 << 10, 4),
+            RaftSettings.createDefault(ScenarioCluster.PARTITION_COUNT),
             new WalOptions(1, 64 << 10, 64),
             RESERVE_BYTES / 2);
 

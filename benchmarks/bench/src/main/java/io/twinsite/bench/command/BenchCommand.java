@@ -33,7 +33,8 @@ public final class BenchCommand implements Subcommand {
                 "standard (default) or import-echo, overload, surge, retry-storm,",
                 "hot-locks, lock-queue, node-fault;",
                 "or, on a disposable cluster from `up`: locks, ties, clock-steps, tombstones, replay,",
-                "catch-up, two-way-replay, outage, disk-budget, large-documents, same-keys, faults."
+                "catch-up, two-way-replay, transfer, outage,",
+                "disk-budget, large-documents, same-keys, faults."
             })
     private String scenario = ScenarioRun.STANDARD;
 

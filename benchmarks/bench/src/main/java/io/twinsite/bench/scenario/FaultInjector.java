@@ -17,6 +17,11 @@ import io.twinsite.tools.link.LinkControl;
 import io.twinsite.tools.local.LocalCluster;
 import io.twinsite.tools.local.ManagedProcess;
 import io.twinsite.tools.terminal.Terminal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -64,6 +69,37 @@ final class FaultInjector implements AutoCloseable {
         killNode(name);
         Terminal.printDiagnostic("Deleting the data of " + name + ".");
         Directories.deleteRecursively(clusterSupplier.get().getDataDirectory(name));
+    }
+
+    /** Kills the node, and copies its data directory. */
+    void saveDisk(NodeName name) {
+        killNode(name);
+        deleteSavedDisk(name);
+        copyDirectory(clusterSupplier.get().getDataDirectory(name), getSavedDirectory(name));
+    }
+
+    void restoreSavedDisk(NodeName name) {
+        destroyDisk(name);
+        Terminal.printDiagnostic("Restoring the old data of " + name + ".");
+        copyDirectory(getSavedDirectory(name), clusterSupplier.get().getDataDirectory(name));
+    }
+
+    void deleteSavedDisk(NodeName name) {
+        Directories.deleteRecursively(getSavedDirectory(name));
+    }
+
+    private Path getSavedDirectory(NodeName name) {
+        return clusterSupplier.get().getDataDirectory(name).resolveSibling("saved-data");
+    }
+
+    private static void copyDirectory(Path source, Path target) {
+        try (var paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     void pauseNode(NodeName name) {
@@ -140,12 +176,17 @@ final class FaultInjector implements AutoCloseable {
     /** Restarts the killed nodes, and waits until all of their replicas have caught up. */
     void restartNodes() {
         if (!killedNodes.isEmpty()) {
-            Terminal.printDiagnostic("Restarting " + killedNodes + ".");
-            List<NodeName> names = List.copyOf(killedNodes);
-            killedNodes.clear();
-            clusterSupplier.get().startNodes(names);
+            startKilledNodes();
             waitUntilRecovered();
         }
+    }
+
+    /** Returns once the nodes answer. */
+    void startKilledNodes() {
+        Terminal.printDiagnostic("Restarting " + killedNodes + ".");
+        List<NodeName> names = List.copyOf(killedNodes);
+        killedNodes.clear();
+        clusterSupplier.get().startNodes(names);
     }
 
     void waitUntilRecovered() {

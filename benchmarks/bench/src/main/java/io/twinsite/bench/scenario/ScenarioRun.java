@@ -57,6 +57,7 @@ public final class ScenarioRun {
             Map.entry("two-way-replay", new TwoWayReplayScenario()),
             Map.entry("large-documents", new LargeDocumentsScenario()),
             Map.entry("same-keys", new SameKeysScenario()),
+            Map.entry("transfer", new TransferScenario()),
             Map.entry("outage", new OutageScenario()),
             Map.entry("disk-budget", new DiskBudgetScenario()),
             Map.entry("overload", new OverloadScenario()),

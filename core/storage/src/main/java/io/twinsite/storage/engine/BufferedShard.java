@@ -209,6 +209,11 @@ public final class BufferedShard implements ShardStorage {
     }
 
     @Override
+    public int getCleanerDebtSegmentCount() {
+        return backend.getCleanerDebtSegmentCount();
+    }
+
+    @Override
     public long getTotalChangeBytes() {
         return totalFlushBytes + unflushedBytes.getByteCount();
     }

@@ -1,6 +1,7 @@
 package io.twinsite.storage.engine;
 
 import io.twinsite.model.Key;
+import io.twinsite.model.RecordView;
 import io.twinsite.storage.DocumentTable;
 import io.twinsite.storage.keyvalue.FrozenChanges;
 import io.twinsite.storage.keyvalue.KeyValueReader;
@@ -26,6 +27,11 @@ public interface DocumentBackend {
         return false;
     }
 
+    /** See {@link io.twinsite.storage.ShardStorage#getCleanerDebtSegmentCount}. */
+    default int getCleanerDebtSegmentCount() {
+        return 0;
+    }
+
     /** See {@link io.twinsite.storage.FreeSpace#isScarce}. Flushes are then urgent, because the WAL grows until one completes. */
     default boolean isSpaceScarce() {
         return false;
@@ -48,6 +54,11 @@ public interface DocumentBackend {
 
     /** The documents of one partition. */
     interface Documents extends DocumentTable, BufferedComponent {
+        /** Like {@link #putEncoded}, for a record that a staged snapshot has written at {@code location}. */
+        default void putStored(RecordView record, long location) {
+            putEncoded(record);
+        }
+
         /** Prepares an empty partition for {@code documentCount} puts. */
         default void reserveDocuments(long documentCount) {}
 

@@ -1,5 +1,6 @@
 package io.twinsite.storage.engine;
 
+import io.twinsite.model.ByteReader;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.SnapshotImport;
@@ -7,8 +8,11 @@ import io.twinsite.storage.StagedSnapshot;
 import io.twinsite.storage.StagedSnapshot.InstallListener;
 import io.twinsite.storage.StorageException;
 import io.twinsite.storage.segment.SnapshotFiles;
+import io.twinsite.storage.segment.SnapshotFiles.Frame;
 import io.twinsite.storage.segment.SnapshotFiles.SnapshotFile;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -19,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /** Moves one shard's staged snapshots from their files into their partitions. */
 final class SnapshotInstaller {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotInstaller.class);
-    private static final int BYTES_PER_TICK = 1 << 20;
+    /** Bounds the duration of a tick, to about 3 ms for small documents. */
+    private static final int BYTES_PER_TICK = 4 << 20;
 
     /** Each install that reads holds a chunk, which may be a document of the maximum size. */
     private static final int MAX_READING_INSTALLS = 3;
@@ -45,9 +50,18 @@ final class SnapshotInstaller {
         }
         SnapshotFile file = files.createFile(partition);
         return new StagedSnapshot() {
+            private long receivedBytes;
+
             @Override
             public void writeChunk(byte[] chunk) {
-                file.appendChunk(chunk);
+                receivedBytes += chunk.length;
+                if (file.takesRecords(receivedBytes)
+                        && chunk.length > 1
+                        && chunk[1] == SnapshotFormat.DOCUMENT_RECORDS) {
+                    stageRecords(file, chunk);
+                } else {
+                    file.appendChunk(chunk);
+                }
             }
 
             @Override
@@ -90,6 +104,19 @@ final class SnapshotInstaller {
         startReads();
     }
 
+    /** Stages a chunk that starts with documents. Its further items become a chunk of their own. */
+    private static void stageRecords(SnapshotFile file, byte[] chunk) {
+        var reader = new ByteReader(chunk, 2, chunk.length - 2);
+        int byteCount = reader.readVarInt();
+        file.appendRecords(
+                ByteBuffer.wrap(chunk, reader.skipBytes(byteCount), byteCount).slice());
+        if (reader.hasRemaining()) {
+            byte[] remainder = Arrays.copyOfRange(chunk, reader.getPosition() - 1, chunk.length);
+            remainder[0] = chunk[0];
+            file.appendChunk(remainder);
+        }
+    }
+
     private void addInstall(Install install) {
         installs.add(install);
         startReads();
@@ -108,7 +135,7 @@ final class SnapshotInstaller {
         private final PartitionStorage storage;
         private final SnapshotFile file;
         private final InstallListener listener;
-        private @Nullable Future<List<byte[]>> nextChunks;
+        private @Nullable Future<List<Frame>> nextChunks;
         private @Nullable SnapshotImport target;
         private @Nullable Future<?> deletion;
         private boolean hasStarted;
@@ -124,7 +151,7 @@ final class SnapshotInstaller {
         void startReading() {
             if (!hasStarted) {
                 hasStarted = true;
-                nextChunks = file.readChunks();
+                nextChunks = file.readFrames();
             }
         }
 
@@ -144,7 +171,7 @@ final class SnapshotInstaller {
             } catch (MalformedDataException failure) {
                 abandonInstall(failure);
             }
-            return read.resultNow().stream().mapToLong(chunk -> chunk.length).sum();
+            return read.resultNow().stream().mapToLong(Frame::getSizeBytes).sum();
         }
 
         void endIfDeleted() {
@@ -160,16 +187,22 @@ final class SnapshotInstaller {
             listener.onInstallEnded(isInstalled);
         }
 
-        private void writeChunks(List<byte[]> chunks) {
+        private void writeChunks(List<Frame> chunks) {
             SnapshotImport current = target;
             if (current == null) {
                 current = storage.beginImport();
                 target = current;
                 listener.onStateReplaced();
             }
-            chunks.stream().filter(chunk -> chunk.length > 0).forEach(current::writeChunk);
-            if (chunks.getLast().length > 0) {
-                nextChunks = file.readChunks();
+            for (Frame frame : chunks) {
+                if (frame.records() != null) {
+                    current.writeStoredRecords(frame.records());
+                } else if (frame.chunk().length > 0) {
+                    current.writeChunk(frame.chunk());
+                }
+            }
+            if (chunks.getLast().getSizeBytes() > 0) {
+                nextChunks = file.readFrames();
             } else {
                 current.finishImport();
                 isInstalled = true;

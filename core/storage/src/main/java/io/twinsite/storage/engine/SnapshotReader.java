@@ -9,6 +9,7 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.RecordView;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.SnapshotImport;
+import io.twinsite.storage.segment.StoredRecords;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,17 @@ final class SnapshotReader implements SnapshotImport {
     }
 
     @Override
+    public void writeStoredRecords(StoredRecords records) {
+        partition.markDirty();
+        itemCount++;
+        verifyRecords(
+                records.bytes(),
+                0,
+                records.bytes().length,
+                record -> partition.getDocuments().putStored(record, records.locateRecord(record)));
+    }
+
+    @Override
     public void finishImport() {
         if (header == null) {
             throw new MalformedDataException("snapshot has no trailer: itemCount=" + itemCount);
@@ -63,14 +75,18 @@ final class SnapshotReader implements SnapshotImport {
     private void readDocumentRecords(ByteReader reader) {
         int byteCount = reader.readVarInt();
         int offset = reader.skipBytes(byteCount);
+        verifyRecords(reader.getBuffer(), offset, offset + byteCount, partition.getDocuments()::putEncoded);
+    }
+
+    private void verifyRecords(byte[] buffer, int fromOffset, int endOffset, Consumer<RecordView> consumer) {
         var record = new RecordView();
-        for (int endOffset = offset + byteCount; offset < endOffset; ) {
-            offset = record.wrap(reader.getBuffer(), offset, endOffset);
+        for (int offset = fromOffset; offset < endOffset; ) {
+            offset = record.wrap(buffer, offset, endOffset);
             if (!record.isHeadIntact() || !record.isBodyIntact() || record.getPartition() != partition.getPartition()) {
                 throw new MalformedDataException("snapshot has a damaged record: partition=%d, itemCount=%d"
                         .formatted(partition.getPartition(), itemCount));
             }
-            partition.getDocuments().putEncoded(record);
+            consumer.accept(record);
         }
     }
 

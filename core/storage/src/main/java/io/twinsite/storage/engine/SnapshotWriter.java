@@ -184,7 +184,7 @@ final class SnapshotWriter implements SnapshotExport {
     private void writeDocuments(ByteWriter chunk, int targetBytes) {
         ByteWriter records =
                 shard.isReadNonBlocking() ? documents.pollBatch(targetBytes) : documents.readBatch(targetBytes);
-        if (records != null) {
+        if (records != null && records.getSize() > 0) {
             beginItem(chunk, SnapshotFormat.DOCUMENT_RECORDS);
             chunk.writeBytes(records.getBuffer(), 0, records.getSize());
         }

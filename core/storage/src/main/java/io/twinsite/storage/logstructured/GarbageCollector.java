@@ -34,6 +34,7 @@ final class GarbageCollector {
     private final IndexScrubber indexScrubber;
     private final ReclamationEpochs epochs;
     private final RetainedSegments retainedSegments;
+    private final CleanerDebt debt;
     private final long segmentBytes;
     private final long maxSpareAgeNanos;
     private final Map<Segment, Long> epochByEmptySegment = new HashMap<>();
@@ -68,6 +69,7 @@ final class GarbageCollector {
         this.indexScrubber = indexScrubber;
         this.epochs = epochs;
         this.segmentBytes = segmentBytes;
+        this.debt = new CleanerDebt(segmentBytes);
     }
 
     /** Returns the nanoseconds to wait before the next round. Does nothing after a failure. */
@@ -93,6 +95,11 @@ final class GarbageCollector {
     /** May be called from any thread. */
     ScrubProgress getScrubProgress() {
         return scrubber.getProgress();
+    }
+
+    /** May be called from any thread. */
+    int getDebtSegmentCount() {
+        return debt.getSegmentCount();
     }
 
     void throwIfFailed() {
@@ -123,8 +130,15 @@ final class GarbageCollector {
             return 0;
         }
         List<Segment> sources = planner.selectSources();
+        boolean hasCompacted = !sources.isEmpty() && compactor.compactSegments(sources, workFraction);
+        // A full node has its own admission, which must let deletes through.
+        if (hasCompacted && workFraction >= 1 && !space.isScarce()) {
+            debt.recordSaturation(segments.listSegments());
+        } else {
+            debt.clear();
+        }
         if (!sources.isEmpty()) {
-            return compactor.compactSegments(sources, workFraction) ? 0 : NO_SPACE_NANOS;
+            return hasCompacted ? 0 : NO_SPACE_NANOS;
         }
         return planner.isIdle() && sorter.sortNextSegment(collectable, startNanos) ? 0 : IDLE_NANOS;
     }

@@ -87,9 +87,11 @@ public final class LogStructuredEngine implements StorageEngine {
             store = addResource(environment.openStore());
             SegmentDisk disk = environment.openSegmentDisk();
             DiskScheduler diskScheduler = environment.getDiskScheduler();
-            snapshotFiles = new SnapshotFiles(disk, diskScheduler, environment.createExecutor("engine-snapshot", 1));
+
             segments = addResource(new SegmentTable(disk, diskScheduler));
             logSegments = log == null ? null : new LogSegments(segments, log, diskScheduler);
+            snapshotFiles = new SnapshotFiles(
+                    disk, diskScheduler, environment.createExecutor("engine-snapshot", 1), segments, segmentBytes);
             indexFiles = new IndexFiles(environment.openIndexDisk(), diskScheduler);
             changeFiles = new ChangeFiles(
                     environment.openChangeDisk(), diskScheduler, ChangeRetention.createDefault(options.shardCount()));

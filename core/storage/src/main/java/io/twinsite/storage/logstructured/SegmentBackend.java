@@ -91,6 +91,11 @@ final class SegmentBackend implements DocumentBackend {
     }
 
     @Override
+    public int getCleanerDebtSegmentCount() {
+        return shared.garbageCollector().getDebtSegmentCount();
+    }
+
+    @Override
     public boolean isSpaceScarce() {
         return shared.garbageCollector().isSpaceScarce();
     }
@@ -358,6 +363,11 @@ final class SegmentBackend implements DocumentBackend {
                     .map(IndexEntry::metadataLocation)
                     .collect(Collectors.toSet());
             return shared.scans().openScan(partition, getIndex(), excludedLocations);
+        }
+
+        @Override
+        public void putStored(RecordView record, long location) {
+            putRecord(record, location);
         }
 
         @Override

@@ -132,7 +132,7 @@ final class SegmentCompactor implements AutoCloseable {
             segments.discardSegment(output);
             return isEmpty;
         }
-        output.seal();
+        output.seal(diskWork);
         totalCopyBytes.addAndGet(output.getFileBytes());
         forEachBatch(
                 moves,

@@ -6,6 +6,7 @@ import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.disk.DiskWork;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.function.DoubleSupplier;
 
 /** Deletes files, in steps unless that is urgent, because discarding many blocks at once delays the write-ahead log. */
 public record FileDeleter(SegmentDisk disk, DiskScheduler scheduler) {
@@ -14,7 +15,7 @@ public record FileDeleter(SegmentDisk disk, DiskScheduler scheduler) {
     /** Deletes the file {@code name}, if it exists. See {@link DiskWork#urgency}. */
     public void deleteFile(String name, double urgency) {
         try {
-            long remainingBytes = urgency < 1 ? truncateInSteps(name, DiskWork.of(DiskClass.DELETION, urgency)) : 0;
+            long remainingBytes = urgency < 1 ? truncateInSteps(name, 0, () -> urgency) : 0;
             long startNanos = scheduler.getClock().getNanos();
             disk.deleteFile(name);
             scheduler.finishStep(DiskWork.ofUrgent(DiskClass.DELETION), startNanos, remainingBytes);
@@ -25,10 +26,21 @@ public record FileDeleter(SegmentDisk disk, DiskScheduler scheduler) {
         }
     }
 
-    /** Returns the size that remains. */
-    private long truncateInSteps(String name, DiskWork work) throws IOException {
+    /** Shortens the file {@code name} to {@code sizeBytes}, in steps until that becomes urgent. */
+    void truncateFile(String name, long sizeBytes, DoubleSupplier urgency) throws IOException {
+        var _ = truncateInSteps(name, sizeBytes, urgency);
         try (var file = disk.openSegmentFile(name)) {
-            for (long size = file.getSizeBytes() - TRUNCATION_STEP_BYTES; size > 0; size -= TRUNCATION_STEP_BYTES) {
+            file.truncateTo(sizeBytes);
+        }
+    }
+
+    /** Leaves the last step to the caller, and returns the size that remains. */
+    private long truncateInSteps(String name, long minBytes, DoubleSupplier urgency) throws IOException {
+        var work = new DiskWork(DiskClass.DELETION, urgency);
+        try (var file = disk.openSegmentFile(name)) {
+            for (long size = file.getSizeBytes() - TRUNCATION_STEP_BYTES;
+                    size > minBytes && !work.isUrgent();
+                    size -= TRUNCATION_STEP_BYTES) {
                 long startNanos = scheduler.getClock().getNanos();
                 file.truncateTo(size);
                 scheduler.finishStep(work, startNanos, TRUNCATION_STEP_BYTES);

@@ -36,6 +36,7 @@ public sealed class Segment permits LogSegment {
     private volatile int unreportedDamageCount = 1;
     private volatile boolean hasReadFailed;
     private volatile boolean isSealRequested;
+    private volatile boolean isHeld;
     private int appendOffset;
 
     Segment(
@@ -104,7 +105,12 @@ public sealed class Segment permits LogSegment {
 
     /** Returns whether the live bytes can only fall. */
     public boolean isSealed() {
-        return !isBuffered();
+        return !isBuffered() && !isHeld;
+    }
+
+    /** While a staged snapshot holds the segment, its install may add references to it. */
+    void setHeld(boolean isNowHeld) {
+        isHeld = isNowHeld;
     }
 
     /** Returns whether reads are served from a buffer, which the file may not have caught up with. */
@@ -197,12 +203,10 @@ public sealed class Segment permits LogSegment {
     }
 
     /** Serves all later reads from the file, which must be completely written. */
-    public void seal() {
+    public void seal(DiskWork work) {
         try {
-            try (var file = disk.openSegmentFile(fileName)) {
-                // A recycled file may be longer than its new records.
-                file.truncateTo(appendOffset);
-            }
+            // A recycled file may be longer than its new records.
+            new FileDeleter(disk, scheduler).truncateFile(fileName, appendOffset, work.urgency());
             mapFile();
         } catch (IOException exception) {
             throw createFailure("map", exception);

@@ -72,7 +72,8 @@ public final class SegmentAppender implements AutoCloseable {
             int endOffset = segment.getAppendOffset();
             flush.add(new FrozenChanges(_ -> segment.writeThrough(endOffset, DiskWork.ofFlush(isUrgent)), () -> {}));
             if (!segment.equals(openSegment)) {
-                flush.add(new FrozenChanges(_ -> segment.seal(), () -> releaseBuffer(buffered)));
+                flush.add(new FrozenChanges(
+                        _ -> segment.seal(DiskWork.ofFlush(isUrgent)), () -> releaseBuffer(buffered)));
             }
         }
     }

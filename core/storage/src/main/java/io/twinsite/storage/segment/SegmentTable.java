@@ -122,9 +122,29 @@ public final class SegmentTable implements AutoCloseable {
 
     /** Removes an unsealed segment that no index has referred to, and deletes what was written of it. */
     public void discardSegment(Segment segment) {
-        fileDeleter.deleteFile(getFileName(segment.getId()), /* urgency= */ 1);
         removeSegment(segment);
-        releaseId(segment.getId());
+        discardFile(segment.getId());
+    }
+
+    /** Deletes the file of an allocated ID that has no segment. */
+    void discardFile(int id) {
+        fileDeleter.deleteFile(getFileName(id), /* urgency= */ 1);
+        releaseId(id);
+    }
+
+    /** Adds the complete file of an allocated ID. See {@link Segment#setHeld}. */
+    Segment addHeldSegment(int id) throws IOException {
+        var segment = new Segment(id, getFileName(id), disk, scheduler, MemorySegment.NULL, /* bindsRecords= */ false);
+        segment.setHeld(true);
+        segment.mapFile();
+        addSegment(segment);
+        return segment;
+    }
+
+    Segment holdRecoveredSegment(int id) {
+        Segment segment = getOrAddMissingSegment(id);
+        segment.setHeld(true);
+        return segment;
     }
 
     /** Deletes a spare file that exceeds their limit or was retired by {@code cutoffNanos}; returns false if none does. */
@@ -288,7 +308,7 @@ public final class SegmentTable implements AutoCloseable {
         ids.releaseId(id);
     }
 
-    private static String getFileName(int id) {
+    static String getFileName(int id) {
         return String.format(Locale.ROOT, "%0" + ID_DIGIT_COUNT + "d%s", id, FILE_SUFFIX);
     }
 }

@@ -9,6 +9,7 @@ import io.twinsite.model.Key;
 import io.twinsite.storage.FreeSpace;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.StagedSnapshot;
+import io.twinsite.storage.disk.DiskClass;
 import io.twinsite.storage.memory.EngineDisks;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,12 +26,13 @@ import org.junit.jupiter.api.Test;
 class StagedSnapshotTest {
     private static final int OLD_INDEX = 3;
     private static final int NEW_INDEX = 60;
-    private static final int BODY_BYTES = 30_000;
+    private static final int BODY_BYTES = 100_000;
     private static final String FILE_NAME = "0.snapshot";
 
     private final EngineDisks disks = EngineDisks.createEmpty();
     private final SimulatedEngine engine = new SimulatedEngine(disks);
     private final OutcomeRecorder recorder = new OutcomeRecorder();
+    private int tableRecordCount;
 
     private static final class OutcomeRecorder implements StagedSnapshot.InstallListener {
         final List<Boolean> outcomes = new ArrayList<>();
@@ -95,24 +97,87 @@ class StagedSnapshotTest {
     }
 
     @Test
+    void writesDocumentsOnce() {
+        long initialBytes = countWrittenBytes();
+
+        stageSnapshot().startInstall(recorder);
+
+        assertOutcome(true, NEW_INDEX);
+        assertThat(countWrittenBytes() - initialBytes)
+                .isBetween((long) NEW_INDEX * BODY_BYTES, NEW_INDEX * BODY_BYTES * 11L / 10);
+    }
+
+    @Test
+    void keepsSegmentsOfInterruptedInstallUntilItResumes() throws IOException {
+        startInstallAndWaitForFile();
+
+        try (var restarted = new SimulatedEngine(disks.copyAfterPowerLoss(new SplittableRandom(1)))) {
+            restarted.skipTime(Duration.ofMinutes(5), 100);
+            assertThat(restarted.getEngine().getShard(0).resumeInstall(0, recorder))
+                    .isTrue();
+            restarted.skipTime(Duration.ofMinutes(5), 100);
+
+            assertState(restarted, NEW_INDEX);
+        }
+    }
+
+    @Test
+    void leavesNoFileOfDiscardedSnapshot() throws IOException {
+        List<String> initialFiles = disks.segmentDisk().listFiles();
+
+        stageSnapshot().discardChunks();
+        engine.runFor(Duration.ofSeconds(1));
+
+        assertThat(disks.segmentDisk().listFiles()).isEqualTo(initialFiles);
+    }
+
+    @Test
+    void installsNoPartOfDamagedSegment() throws IOException {
+        startInstallAndWaitForFile();
+        List<String> names = disks.segmentDisk().listFiles().stream()
+                .filter(name -> name.endsWith(".segment"))
+                .toList();
+
+        disks.segmentDisk().flipBit(names.getLast(), BODY_BYTES / 2L * Byte.SIZE);
+
+        assertOutcome(false, 0);
+    }
+
+    @Test
     void installsNoPartOfDamagedFile() throws IOException {
+        tableRecordCount = NEW_INDEX;
+        startInstallAndWaitForFile();
+
+        try (var file = disks.segmentDisk().openSegmentFile(FILE_NAME)) {
+            disks.segmentDisk().flipBit(FILE_NAME, (file.getSizeBytes() - BODY_BYTES) * Byte.SIZE);
+        }
+
+        assertOutcome(false, 0);
+    }
+
+    private void startInstallAndWaitForFile() throws IOException {
         stageSnapshot().startInstall(recorder);
         while (!disks.segmentDisk().listFiles().contains(FILE_NAME) && recorder.outcomes.isEmpty()) {
             engine.runFor(Duration.ofMillis(1));
         }
+    }
 
-        disks.segmentDisk().flipBit(FILE_NAME, (NEW_INDEX - 1L) * BODY_BYTES * Byte.SIZE);
-
-        assertOutcome(false, 0);
+    private long countWrittenBytes() {
+        var scheduler = engine.getEngine().getDiskScheduler();
+        return scheduler.getUsage(DiskClass.SNAPSHOT).byteCount()
+                + scheduler.getUsage(DiskClass.FLUSH).byteCount();
     }
 
     private StagedSnapshot stageSnapshot() {
         StagedSnapshot snapshot = engine.getEngine().getShard(0).stageSnapshot(0);
         try (var source = new SimulatedEngine(EngineDisks.createEmpty())) {
             fillPartition(source.getPartition(0), NEW_INDEX);
+            for (int index = 0; index < tableRecordCount; index++) {
+                source.getPartition(0).getTable(0).putRecord(new byte[] {(byte) index}, new byte[BODY_BYTES]);
+            }
             try (var export = source.getPartition(0).openExport()) {
                 while (export.hasNextChunk()) {
-                    snapshot.writeChunk(export.readNextChunk(100_000));
+                    snapshot.writeChunk(export.readNextChunk(BODY_BYTES));
                 }
             }
         }
@@ -122,7 +187,7 @@ class StagedSnapshotTest {
     private void assertOutcome(boolean isInstalled, int expectedIndex) {
         engine.runFor(Duration.ofSeconds(1));
         assertThat(recorder.outcomes).containsExactly(isInstalled);
-        assertThat(disks.segmentDisk().listFiles()).noneMatch(name -> name.startsWith(FILE_NAME));
+        assertThat(disks.segmentDisk().listFiles()).noneMatch(name -> name.contains(".snapshot"));
         assertState(engine, expectedIndex);
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.storage.disk.DiskClass;
+import io.twinsite.storage.disk.DiskScheduler;
 import io.twinsite.storage.disk.DiskWork;
 import java.io.File;
 import java.io.IOException;
@@ -48,6 +49,21 @@ class SegmentTableTest {
         assertThat(recycled.getData().toArray(JAVA_BYTE)).asString(US_ASCII).isEqualTo("new");
         assertThat(Files.readString(directory.resolve("000004.segment"))).isEqualTo("new");
         assertThat(segments.getDiskBytes()).isEqualTo("small".length() + "new".length());
+    }
+
+    @Test
+    void dropsLongTailOfRecycledFileInSteps() {
+        segments.retireSegment(writeSealedSegment("x".repeat(4 << 20)), RETIRED_NANOS);
+        Segment recycled = segments.recycleSegment(MemorySegment.ofArray(new byte[64]));
+        appendRecord(recycled, "new");
+        recycled.writeThrough(recycled.getAppendOffset(), DiskWork.ofUrgent(DiskClass.FLUSH));
+
+        recycled.seal(DiskWork.of(DiskClass.CLEANING, 0));
+
+        assertThat(recycled.getFileBytes()).isEqualTo("new".length());
+        DiskScheduler.Usage usage = segments.getScheduler().getUsage(DiskClass.DELETION);
+        assertThat(usage.byteCount()).isGreaterThan(3 << 20);
+        assertThat(usage.pausedNanos()).isPositive();
     }
 
     @Test
@@ -122,7 +138,7 @@ class SegmentTableTest {
         Segment segment = segments.recycleSegment(MemorySegment.ofArray(new byte[content.length()]));
         appendRecord(segment, content);
         segment.writeThrough(segment.getAppendOffset(), DiskWork.ofUrgent(DiskClass.FLUSH));
-        segment.seal();
+        segment.seal(DiskWork.ofUrgent(DiskClass.FLUSH));
         return segment;
     }
 
