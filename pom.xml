@@ -66,6 +66,11 @@
         <version>11.8.1</version>
       </dependency>
       <dependency>
+        <groupId>com.dynatrace.hash4j</groupId>
+        <artifactId>hash4j</artifactId>
+        <version>0.31.0</version>
+      </dependency>
+      <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <!-- 1.6.0 looks up its symbols in every loaded library, and crashes if it finds RocksDB's copy of zstd. -->

@@ -18,22 +18,27 @@ import io.twinsite.partition.api.PurgedRange;
 import io.twinsite.partition.api.ScanPage;
 import io.twinsite.partition.api.Verdict;
 import io.twinsite.partition.compression.BodyDecoder;
+import io.twinsite.partition.compression.BodyDictionary;
 import io.twinsite.partition.conflict.ConflictFeedReader;
 import io.twinsite.partition.conflict.ConflictReader;
+import io.twinsite.partition.dictionary.PartitionDictionaries;
 import io.twinsite.partition.feed.FeedEpochs;
 import io.twinsite.partition.feed.FeedId;
 import io.twinsite.partition.lock.LockRecord;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.HeaderField;
 import io.twinsite.partition.state.PartitionHeader;
+import io.twinsite.partition.state.Table;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.NotResidentException;
+import io.twinsite.storage.RecordScan;
 import io.twinsite.storage.RecordVisitor;
 import io.twinsite.storage.ScanOrder;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -214,6 +219,22 @@ final class ReplicaQueries implements PartitionQueries {
         return state.getStorage().getAppliedIndex() == 0
                 ? ScanOrder.END
                 : state.getStorage().getDocuments().visitRecords(position, visitor);
+    }
+
+    @Override
+    public @Nullable RecordScan openRecordScan() {
+        return state.getStorage().getAppliedIndex() == 0
+                ? null
+                : state.getStorage().getDocuments().openRecordScan(Set.of());
+    }
+
+    @Override
+    public List<BodyDictionary> loadDictionaries() {
+        return state.getStorage().getAppliedIndex() == 0
+                ? List.of()
+                : PartitionDictionaries.readIds(state.getTable(Table.DICTIONARIES)::getRecord).stream()
+                        .map(state.getBodyDecoder()::loadDictionary)
+                        .toList();
     }
 
     @Override

@@ -39,6 +39,7 @@ final class PartitionVerifier {
     private final List<NodeId> nodes;
     private final VerifyOptions options;
     private final VerifyProgress progress;
+    private final PartitionProgress partitionProgress;
 
     PartitionVerifier(
             ReplicaAccess access, int partition, List<NodeId> nodes, VerifyOptions options, VerifyProgress progress) {
@@ -47,13 +48,28 @@ final class PartitionVerifier {
         this.nodes = nodes;
         this.options = options;
         this.progress = progress;
+        this.partitionProgress = new PartitionProgress(progress);
     }
 
-    /** Scans every range, and returns the suspects that could not be decided yet, such as locked keys. */
-    List<KeyObservation> scanRanges() {
+    /** Returns the ranges that {@link #scanRanges} must compare. {@code keyCount} is an estimate. */
+    List<PositionRange> compareSnapshots(SnapshotComparison comparison, long keyCount) {
+        return comparison.findDifferingRanges(partition, nodes, keyCount, partitionProgress);
+    }
+
+    /** Compares {@code ranges} key by key, and returns the suspects that could not be decided yet, such as locked keys. */
+    List<KeyObservation> scanRanges(List<PositionRange> ranges) {
         List<KeyObservation> suspects = List.of();
-        for (long start = ScanOrder.START; start < ScanOrder.END; ) {
-            List<RangeDigest> digests = digestCommonRange(start, ScanOrder.END, 0);
+        for (PositionRange range : ranges) {
+            suspects = scanRange(range, suspects);
+        }
+        return suspects;
+    }
+
+    private List<KeyObservation> scanRange(PositionRange wholeRange, List<KeyObservation> earlierSuspects) {
+        List<KeyObservation> suspects = earlierSuspects;
+        long keyCount = 0;
+        for (long start = wholeRange.start(); start < wholeRange.end(); ) {
+            List<RangeDigest> digests = digestCommonRange(start, wholeRange.end(), 0);
             long differingBuckets = findDifferingBuckets(digests);
             if (differingBuckets != 0) {
                 digests = digestCommonRange(start, digests.getFirst().end(), differingBuckets);
@@ -70,7 +86,9 @@ final class PartitionVerifier {
                 }
             }
             RangeDigest range = digests.getFirst();
-            Blocking.sleepFor(progress.recordRange(range.end() - start, range.keyCount()));
+            keyCount += range.keyCount();
+            partitionProgress.advanceTo(range.end(), keyCount);
+            partitionProgress.waitForRateLimit(range.keyCount());
             start = range.end();
         }
         return suspects;
@@ -90,7 +108,7 @@ final class PartitionVerifier {
         return ends.getMin() == ends.getMax() ? digests : digestCommonRange(start, ends.getMin(), listedBuckets);
     }
 
-    private static long getCutoffMillis() {
+    static long getCutoffMillis() {
         return Instant.now().plus(EXPIRY_MARGIN).toEpochMilli();
     }
 

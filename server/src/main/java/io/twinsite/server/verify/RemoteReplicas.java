@@ -5,14 +5,21 @@ import io.twinsite.server.node.NodeServices;
 import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 
-/** Runs the {@link ReplicaScanner} of any node. */
-final class RemoteReplicas implements ReplicaAccess {
+/** Runs the {@link ReplicaScanner} and the {@link SnapshotScanner} of any node. */
+final class RemoteReplicas implements ReplicaAccess, SnapshotAccess {
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
 
     private final Procedure<RangeQuery, RangeDigest> digestProcedure;
     private final Procedure<KeyQuery, KeySamples> sampleProcedure;
+    private final Procedure<SnapshotQuery, SnapshotDigest> snapshotProcedure;
 
-    RemoteReplicas(NodeServices services, ReplicaScanner scanner) {
+    RemoteReplicas(NodeServices services, ReplicaScanner scanner, SnapshotScanner snapshots) {
+        snapshotProcedure = new Procedure<>(
+                services,
+                "verify.digest_snapshot",
+                SnapshotQuery.class,
+                SnapshotDigest.class,
+                snapshots::digestSnapshot);
         digestProcedure = new Procedure<>(
                 services, "verify.digest_range", RangeQuery.class, RangeDigest.class, scanner::digestRange);
         sampleProcedure =
@@ -27,5 +34,10 @@ final class RemoteReplicas implements ReplicaAccess {
     @Override
     public KeySamples sampleKeys(NodeId node, KeyQuery query) {
         return sampleProcedure.callNode(node, query, CALL_TIMEOUT);
+    }
+
+    @Override
+    public SnapshotDigest digestSnapshot(NodeId node, SnapshotQuery query) {
+        return snapshotProcedure.callNode(node, query, CALL_TIMEOUT);
     }
 }

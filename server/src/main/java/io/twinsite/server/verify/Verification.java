@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One verification: waits until the cluster can be compared, then compares all partitions and reports progress. */
 final class Verification {
@@ -38,7 +41,15 @@ final class Verification {
     private static final int MIN_SCANS_PER_NODE = 8;
     private static final long MAX_SCANNED_KEYS_PER_NODE = 2_000_000;
 
+    // The snapshots that a node reads together share one pass over its files, and take 20 bytes per key.
+    private static final int MAX_CONCURRENT_SNAPSHOTS = 256;
+    private static final long MAX_SNAPSHOT_KEYS_PER_NODE = 24_000_000;
+
+    // A snapshot delays the deletion of files, so a rate limit must not keep it open for long.
+    private static final Duration MAX_PACED_SNAPSHOT_DURATION = Duration.ofMinutes(1);
+
     private final StatusCollector statusCollector;
+    private final @Nullable SnapshotAccess snapshots;
     private final ReplicaAccess access;
     private final int partitionCount;
     private final VerifyOptions options;
@@ -46,14 +57,24 @@ final class Verification {
 
     private final Consumer<VerifyReport> listener;
 
+    /** @param comparison null if every key is compared by ranges */
+    private record Schedule(
+            @Nullable SnapshotComparison comparison,
+            long keysPerPartition,
+            Semaphore snapshotPermits,
+            Semaphore rangePermits) {}
+
+    /** {@code snapshots} is null while a site may run release 0.3.0. */
     Verification(
             StatusCollector statusCollector,
             ReplicaAccess access,
+            @Nullable SnapshotAccess snapshots,
             int partitionCount,
             VerifyOptions options,
             Consumer<VerifyReport> listener) {
         this.statusCollector = statusCollector;
         this.access = new ResumingReplicas(access, options.timeout());
+        this.snapshots = snapshots;
         this.partitionCount = partitionCount;
         this.options = options;
         this.progress = new VerifyProgress(partitionCount, options.keysPerSecond());
@@ -69,7 +90,7 @@ final class Verification {
             List<String> obstacles =
                     sites.stream().flatMap(site -> findObstacles(site).stream()).toList();
             if (obstacles.isEmpty()) {
-                comparePartitions(listReplicas(sites), new Semaphore(computeConcurrency(sites.getFirst())));
+                comparePartitions(listReplicas(sites), createSchedule(sites.getFirst()));
                 listener.accept(progress.createFinalReport());
                 return;
             }
@@ -141,25 +162,39 @@ final class Verification {
         return nodesByPartition;
     }
 
-    private int computeConcurrency(SiteReport site) {
+    private Schedule createSchedule(SiteReport site) {
         var partitions = site.getLedPartitions();
-        long keyCount = partitions.stream()
-                .mapToLong(partition ->
-                        partition.status().documentCount() + partition.status().tombstoneCount())
-                .sum();
+        long keysPerPartition = 1
+                + partitions.stream()
+                                .mapToLong(partition -> partition.status().documentCount()
+                                        + partition.status().tombstoneCount())
+                                .sum()
+                        / partitions.size();
         List<Integer> voters = partitions.stream()
                 .flatMap(partition -> partition.voters().stream())
                 .toList();
-        long scansPerNode =
-                Math.max(MIN_SCANS_PER_NODE, MAX_SCANNED_KEYS_PER_NODE * partitions.size() / (keyCount + 1));
-        long scanCount = scansPerNode * Set.copyOf(voters).size() * partitions.size() / Math.max(1, voters.size());
-        return Math.clamp(
-                Math.min(scanCount, options.keysPerSecond() / KEYS_PER_SECOND_PER_PARTITION),
+        double partitionsPerNodeScan =
+                (double) Set.copyOf(voters).size() * partitions.size() / Math.max(1, voters.size());
+        long rangeCount = Math.min(
+                (long) (partitionsPerNodeScan
+                        * Math.max(MIN_SCANS_PER_NODE, MAX_SCANNED_KEYS_PER_NODE / keysPerPartition)),
+                options.keysPerSecond() / KEYS_PER_SECOND_PER_PARTITION);
+        long pacedCount = options.keysPerSecond() * MAX_PACED_SNAPSHOT_DURATION.toSeconds() / keysPerPartition;
+        int snapshotCount = Math.clamp(
+                Math.min(Math.min(pacedCount, options.keysPerSecond() / KEYS_PER_SECOND_PER_PARTITION), (long)
+                        (partitionsPerNodeScan * MAX_SNAPSHOT_KEYS_PER_NODE / keysPerPartition)),
                 1,
-                MAX_CONCURRENT_PARTITIONS);
+                MAX_CONCURRENT_SNAPSHOTS);
+        return new Schedule(
+                snapshots == null || pacedCount == 0
+                        ? null
+                        : new SnapshotComparison(snapshots, options.keysPerSecond() / snapshotCount),
+                keysPerPartition,
+                new Semaphore(snapshotCount),
+                new Semaphore(Math.clamp(rangeCount, 1, MAX_CONCURRENT_PARTITIONS)));
     }
 
-    private void comparePartitions(Map<Integer, List<NodeId>> nodesByPartition, Semaphore scanPermits) {
+    private void comparePartitions(Map<Integer, List<NodeId>> nodesByPartition, Schedule schedule) {
         // Consecutive partitions share their nodes, so a random order spreads the concurrent scans over all nodes.
         var partitions = new ArrayList<>(nodesByPartition.entrySet());
         Collections.shuffle(partitions);
@@ -167,8 +202,7 @@ final class Verification {
         try {
             var completion = CompletableFuture.allOf(partitions.stream()
                     .map(entry -> new PartitionVerifier(access, entry.getKey(), entry.getValue(), options, progress))
-                    .map(verifier ->
-                            CompletableFuture.runAsync(() -> comparePartition(verifier, scanPermits), executor))
+                    .map(verifier -> CompletableFuture.runAsync(() -> comparePartition(verifier, schedule), executor))
                     .toArray(CompletableFuture<?>[]::new));
             while (!Blocking.awaitCompletion(completion, REPORT_INTERVAL)) {
                 listener.accept(progress.createReport(VerifyReport.State.COMPARING, 0L));
@@ -179,22 +213,30 @@ final class Verification {
         }
     }
 
-    // The permit is released before the wait for locked keys, so those waits overlap.
-    private void comparePartition(PartitionVerifier verifier, Semaphore scanPermits) {
+    // The permits are released before the wait for locked keys, so those waits overlap.
+    private void comparePartition(PartitionVerifier verifier, Schedule schedule) {
         try {
-            List<KeyObservation> suspects;
-            scanPermits.acquireUninterruptibly();
-            try {
-                if (progress.hasFailed() || Thread.currentThread().isInterrupted()) {
-                    return;
-                }
-                suspects = verifier.scanRanges();
-            } finally {
-                scanPermits.release();
-            }
-            verifier.finishPartition(suspects);
+            SnapshotComparison comparison = schedule.comparison();
+            Optional<List<PositionRange>> ranges = comparison == null
+                    ? Optional.of(List.of(PositionRange.ALL))
+                    : runUnlessEnded(
+                            schedule.snapshotPermits(),
+                            () -> verifier.compareSnapshots(comparison, schedule.keysPerPartition()));
+            ranges.flatMap(list -> runUnlessEnded(schedule.rangePermits(), () -> verifier.scanRanges(list)))
+                    .ifPresent(verifier::finishPartition);
         } catch (RpcException | ApiException failure) {
             progress.recordFailure(String.valueOf(failure.getMessage()));
+        }
+    }
+
+    private <T> Optional<T> runUnlessEnded(Semaphore permits, Supplier<T> step) {
+        permits.acquireUninterruptibly();
+        try {
+            return progress.hasFailed() || Thread.currentThread().isInterrupted()
+                    ? Optional.empty()
+                    : Optional.of(step.get());
+        } finally {
+            permits.release();
         }
     }
 }

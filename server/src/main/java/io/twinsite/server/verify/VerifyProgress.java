@@ -34,13 +34,14 @@ final class VerifyProgress {
         this.keysPerSecond = keysPerSecond;
     }
 
-    /**
-     * Counts a compared range of {@code positionCount} scan positions, and returns how long its thread must sleep to stay
-     * within the rate limit.
-     */
-    synchronized Duration recordRange(long positionCount, int rangeKeyCount) {
+    /** Counts a compared range of {@code positionCount} scan positions. */
+    synchronized void recordRange(long positionCount, long rangeKeyCount) {
         scannedPositionCount += positionCount;
         keyCount += rangeKeyCount;
+    }
+
+    /** Returns how long a thread that has read {@code rangeKeyCount} keys must sleep to stay within the rate limit. */
+    synchronized Duration reserveScanTime(long rangeKeyCount) {
         long nowNanos = System.nanoTime();
         long delayNanos =
                 Math.max(0, nextScanNanos - nowNanos) + TimeUnit.SECONDS.toNanos(rangeKeyCount) / keysPerSecond;

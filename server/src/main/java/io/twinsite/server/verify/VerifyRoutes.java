@@ -19,17 +19,23 @@ public final class VerifyRoutes {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
     private static final int LIVE_KEYS_PER_SECOND_PER_NODE = 10_000;
+    private static final int MIN_SCAN_THREAD_COUNT = 2;
     private static final int MAX_CONCURRENT_VERIFICATIONS = 2;
 
     private final NodeServices services;
     private final StatusCollector statusCollector;
-    private final ReplicaAccess access;
+    private final RemoteReplicas access;
     private final Semaphore permits = new Semaphore(MAX_CONCURRENT_VERIFICATIONS, true);
 
     public VerifyRoutes(NodeServices services, LocalReplicas replicas, StatusCollector statusCollector) {
         this.services = services;
         this.statusCollector = statusCollector;
-        this.access = new RemoteReplicas(services, new ReplicaScanner(replicas));
+        this.access = new RemoteReplicas(
+                services,
+                new ReplicaScanner(replicas),
+                new SnapshotScanner(
+                        replicas,
+                        Math.max(MIN_SCAN_THREAD_COUNT, services.config().shardCount())));
     }
 
     public List<Route> getRoutes() {
@@ -42,10 +48,17 @@ public final class VerifyRoutes {
         return ApiResponse.ofJsonLines(stream -> {
             permits.acquireUninterruptibly();
             try {
-                new Verification(statusCollector, access, services.config().partitionCount(), options, report -> {
-                            stream.writeLine(report);
-                            stream.flush();
-                        })
+                boolean hasSnapshots = services.storage().getClusterVersion().isActive(SnapshotAccess.CLUSTER_VERSION);
+                new Verification(
+                                statusCollector,
+                                access,
+                                hasSnapshots ? access : null,
+                                services.config().partitionCount(),
+                                options,
+                                report -> {
+                                    stream.writeLine(report);
+                                    stream.flush();
+                                })
                         .verifyCluster();
             } finally {
                 permits.release();

@@ -122,7 +122,7 @@ class PartitionVerifierTest {
         };
         var options = new VerifyOptions(Duration.ZERO, false, Integer.MAX_VALUE);
 
-        new PartitionVerifier(replica, 0, List.of(EAST), options, progress).scanRanges();
+        new PartitionVerifier(replica, 0, List.of(EAST), options, progress).scanRanges(List.of(PositionRange.ALL));
 
         assertThat(reports).extracting(VerifyReport::scannedFraction).containsExactly(0.0, 0.125, 0.25, 0.375);
         assertThat(reports).extracting(VerifyReport::verifiedPartitionCount).containsOnly(0);
@@ -140,7 +140,7 @@ class PartitionVerifierTest {
         var progress = new VerifyProgress(1, Integer.MAX_VALUE);
         var verifier = new PartitionVerifier(
                 replicas, 0, List.of(EAST, WEST), new VerifyOptions(timeout, true, Integer.MAX_VALUE), progress);
-        verifier.finishPartition(verifier.scanRanges());
+        verifier.finishPartition(verifier.scanRanges(List.of(PositionRange.ALL)));
         return progress.createFinalReport();
     }
 

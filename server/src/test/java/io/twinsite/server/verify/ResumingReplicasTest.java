@@ -83,7 +83,7 @@ class ResumingReplicasTest {
                 new VerifyOptions(TIMEOUT, false, Integer.MAX_VALUE),
                 progress);
 
-        verifier.finishPartition(verifier.scanRanges());
+        verifier.finishPartition(verifier.scanRanges(List.of(PositionRange.ALL)));
 
         VerifyReport report = progress.createFinalReport();
         assertThat(report.state()).isEqualTo(VerifyReport.State.IDENTICAL);

@@ -5,8 +5,10 @@ import io.twinsite.model.Document;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
 import io.twinsite.partition.compression.BodyDecoder;
+import io.twinsite.partition.compression.BodyDictionary;
 import io.twinsite.storage.DocumentPage;
 import io.twinsite.storage.NotResidentException;
+import io.twinsite.storage.RecordScan;
 import io.twinsite.storage.RecordVisitor;
 import java.util.List;
 import java.util.function.Predicate;
@@ -99,6 +101,13 @@ public interface PartitionQueries {
 
     /** See {@link io.twinsite.storage.DocumentTable#visitRecords}. Throws at a lost document, unlike {@link #scanDocuments}. */
     long visitRecords(long position, RecordVisitor visitor);
+
+    /** See {@link io.twinsite.storage.DocumentTable#openRecordScan}. Returns null if the replica has applied nothing. */
+    @Nullable
+    RecordScan openRecordScan();
+
+    /** Returns the dictionaries that this replica's bodies may use. Any thread may use them. */
+    List<BodyDictionary> loadDictionaries();
 
     /** Returns the decoder of this replica's stored bodies. */
     BodyDecoder getBodyDecoder();

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,10 +52,13 @@ public final class PartitionDictionaries {
 
     public PartitionDictionaries(LeaderState state) {
         this.state = state;
-        byte[] encodedIds = state.getRecord(Table.DICTIONARIES, ID_LIST_KEY);
-        if (encodedIds != null) {
-            storedIds.addAll(new ByteReader(encodedIds).readLongs());
-        }
+        storedIds.addAll(readIds(key -> state.getRecord(Table.DICTIONARIES, key)));
+    }
+
+    /** Returns the IDs of the stored dictionaries. {@code rowReader} reads {@link Table#DICTIONARIES}. */
+    public static List<Long> readIds(Function<byte[], byte @Nullable []> rowReader) {
+        byte[] encodedIds = rowReader.apply(ID_LIST_KEY);
+        return encodedIds == null ? List.of() : new ByteReader(encodedIds).readLongs();
     }
 
     public List<Long> listIds() {
