@@ -4,6 +4,7 @@ import io.twinsite.model.Key;
 import io.twinsite.partition.api.BodyScan;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.PartitionQueries;
+import io.twinsite.partition.api.PartitionStatus;
 import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SmallWrite;
@@ -94,6 +95,13 @@ public final class Partition implements StateMachine {
     public boolean needsRead(Request request) {
         return !(request instanceof Request.Write write)
                 || requireLeader().getLocks().needsRead(write);
+    }
+
+    /** Returns the status with the expired documents that await the sweep as tombstones. Requires a leader. */
+    public PartitionStatus getVisibleStatus() {
+        return getQueries()
+                .getStatus()
+                .withExpiredCount(state.getStorage().getDocuments().estimateExpiredCount(getExpiryTimeMillis()));
     }
 
     /** Returns the time by which a request finds a document expired, unless it {@link #isBlocked}. Requires a leader. */

@@ -75,6 +75,9 @@ public interface DocumentTable {
     /** Returns the number of live documents that have an expiry time. Reads no record. */
     long countExpiringDocuments();
 
+    /** Returns how many of those expire by {@code timeMillis}: exactly up to about 3,000 of them, and otherwise by a sample. */
+    long estimateExpiredCount(long timeMillis);
+
     /**
      * Returns up to {@code maxCount} live documents that expire by {@code timeMillis}, and reads no other's record. A
      * search omits damaged documents. It may omit or repeat others if the partition changes between its pages.

@@ -160,6 +160,10 @@ public final class PartitionModel {
                 .toList();
         assertThat(table.countExpiringDocuments()).isEqualTo(expiring.size());
         for (long timeMillis : new long[] {1000L << 30, 1000L << 32}) {
+            assertThat(table.estimateExpiredCount(timeMillis))
+                    .isEqualTo(expiring.stream()
+                            .filter(document -> document.content().expiresBy(timeMillis))
+                            .count());
             var keys = new ArrayList<Key>();
             long cursor = ExpiredKeys.START;
             do {

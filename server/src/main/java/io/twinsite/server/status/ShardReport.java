@@ -102,7 +102,7 @@ public record ShardReport(
                         groupId,
                         group.term(),
                         group.membership().voters(),
-                        partition.getQueries().getStatus(),
+                        partition.getVisibleStatus(),
                         ReplicaRecovery.of(partition).isAwaitingPeer(),
                         LeaderRecovery.of(partition)
                                 .getOutboundHandshake()

@@ -25,4 +25,23 @@ public record PartitionStatus(
         long checkpoint,
         long changeSequence,
         long missingBodyCount,
-        RecoveryState recoveryState) {}
+        RecoveryState recoveryState) {
+
+    /** Returns a copy in which {@code expiredCount} of the documents count as tombstones. */
+    public PartitionStatus withExpiredCount(long expiredCount) {
+        return new PartitionStatus(
+                documentCount - expiredCount,
+                tombstoneCount + expiredCount,
+                conflictCount,
+                conflictsLost,
+                conflictsWon,
+                lockCount,
+                deferredCount,
+                lastSequence,
+                trimmedSequence,
+                checkpoint,
+                changeSequence,
+                missingBodyCount,
+                recoveryState);
+    }
+}

@@ -94,6 +94,13 @@ public final class KeyValueDocuments implements DocumentBackend.Documents {
     }
 
     @Override
+    public long estimateExpiredCount(long timeMillis) {
+        return listExpiringDocuments(ScanOrder.START)
+                .filter(document -> document.content().expiresBy(timeMillis))
+                .count();
+    }
+
+    @Override
     public long countExpiringDocuments() {
         return listExpiringDocuments(ScanOrder.START).count();
     }

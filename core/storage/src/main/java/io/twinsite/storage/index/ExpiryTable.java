@@ -26,6 +26,7 @@ final class ExpiryTable {
     private static final double LOAD_AFTER_RESIZE = 0.55;
     private static final double MIN_LOAD = 0.2;
     private static final int SPARE_SLOT_COUNT = 4;
+    private static final int MAX_SAMPLED_SLOT_COUNT = 128;
     private static final long MAX_SECONDS = 0xFFFF_FFFFL;
 
     private MemorySegment slots = MemorySegment.NULL;
@@ -57,6 +58,22 @@ final class ExpiryTable {
 
     boolean mayHaveExpired(long timeSeconds) {
         return earliestSeconds <= timeSeconds;
+    }
+
+    /** Counts the entries whose time is at most {@code timeSeconds}: exactly in a small table, and otherwise by a sample. */
+    long estimateExpiredCount(long timeSeconds) {
+        if (!mayHaveExpired(timeSeconds)) {
+            return 0;
+        }
+        int sampledCount = 0;
+        long expiredCount = 0;
+        // A sweep removes entries in slot order, so the sample spans the table.
+        for (int slot = 0; slot < slotCount; slot += Math.ceilDiv(slotCount, MAX_SAMPLED_SLOT_COUNT)) {
+            int seconds = readSeconds(slots, slot);
+            sampledCount += seconds == NONE ? 0 : 1;
+            expiredCount += seconds != NONE && Integer.toUnsignedLong(seconds) <= timeSeconds ? 1 : 0;
+        }
+        return expiredCount * entryCount / Math.max(1, sampledCount);
     }
 
     int getSeconds(long position, long fingerprint) {

@@ -161,6 +161,14 @@ public final class PartitionIndex implements AutoCloseable {
         return ExpiryTable.toMillis(getSlice(position).getExpiries().getSeconds(position, fingerprint));
     }
 
+    /** See {@link DocumentTable#estimateExpiredCount}. */
+    public synchronized long estimateExpiredCount(long timeMillis) {
+        return Arrays.stream(slices)
+                .mapToLong(
+                        slice -> slice.getExpiries().estimateExpiredCount(TimeUnit.MILLISECONDS.toSeconds(timeMillis)))
+                .sum();
+    }
+
     public synchronized long countExpiringDocuments() {
         return Arrays.stream(slices)
                 .mapToLong(slice -> slice.getExpiries().getEntryCount())

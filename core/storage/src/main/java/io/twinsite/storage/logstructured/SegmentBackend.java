@@ -220,6 +220,11 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         @Override
+        public long estimateExpiredCount(long timeMillis) {
+            return getIndex().estimateExpiredCount(timeMillis);
+        }
+
+        @Override
         public long countExpiringDocuments() {
             return getIndex().countExpiringDocuments();
         }
