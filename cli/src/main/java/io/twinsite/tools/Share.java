@@ -17,4 +17,9 @@ public record Share(int index, int count) {
     public IntStream selectItems(int itemCount) {
         return IntStream.iterate(index, item -> item < itemCount, item -> item + count);
     }
+
+    /** Returns whether {@link #selectItems} includes {@code item}. */
+    public boolean hasItem(int item) {
+        return item % count == index;
+    }
 }

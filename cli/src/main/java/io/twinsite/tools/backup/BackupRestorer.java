@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Restores one backup in two passes: {@link #planRestore} only compares, and {@link #restoreDocuments} writes. */
 public final class BackupRestorer {
-    private static final int MAX_PENDING_COUNT_PER_PARTITION = 128;
+    /** The index caches no version of a partition's 256th write within one clock tick. */
+    private static final int MAX_PENDING_COUNT_PER_PARTITION = 240;
+
     private static final int MAX_PENDING_BYTES_PER_PARTITION = 2 << 20;
 
     private final BackupDirectory directory;

@@ -3,6 +3,7 @@ package io.twinsite.tools.backup;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.twinsite.model.BodyDecompressor;
 import io.twinsite.model.Checksums;
+import io.twinsite.model.Content;
 import io.twinsite.model.ContentView;
 import io.twinsite.protocol.scan.ScanEntry;
 import java.io.BufferedOutputStream;
@@ -28,23 +29,30 @@ final class DocumentFileWriter implements Closeable {
     static final int FORMAT_MARKER = -2;
 
     private static final int COMPRESSION_LEVEL = 1;
+
+    /** With compressed bodies, this level takes a third of the time for 4% more bytes. */
+    private static final int FAST_COMPRESSION_LEVEL = -5;
+
     private static final int BUFFER_BYTES = 128 << 10;
 
     private final MessageDigest digest = Checksums.createSha256();
-    private final DataOutputStream output;
+    private final OutputStream file;
+    private @Nullable DataOutputStream stream;
     private final Set<Long> dictionaryIds = new TreeSet<>();
     private @Nullable Long lastDictionaryId;
     private long lastPosition;
     private long entryCount;
 
     DocumentFileWriter(Path path) throws IOException {
-        this.output = new DataOutputStream(compressStream(new DigestOutputStream(Files.newOutputStream(path), digest)));
-        output.writeInt(FORMAT_MARKER);
+        this.file = new DigestOutputStream(Files.newOutputStream(path), digest);
     }
 
     static OutputStream compressStream(OutputStream target) throws IOException {
-        return new BufferedOutputStream(
-                new ZstdOutputStreamNoFinalizer(target, COMPRESSION_LEVEL).setChecksum(true), BUFFER_BYTES);
+        return compressStream(target, COMPRESSION_LEVEL);
+    }
+
+    private static OutputStream compressStream(OutputStream target, int level) throws IOException {
+        return new BufferedOutputStream(new ZstdOutputStreamNoFinalizer(target, level).setChecksum(true), BUFFER_BYTES);
     }
 
     void writeEntry(ScanEntry entry) throws IOException {
@@ -61,6 +69,8 @@ final class DocumentFileWriter implements Closeable {
                 dictionaryIds.add(id);
             }
         }
+        DataOutputStream output =
+                openStream(content.getEncoding() == Content.RAW ? COMPRESSION_LEVEL : FAST_COMPRESSION_LEVEL);
         output.writeInt(ScanEntry.POSITION_BYTES + entry.getRecord().getHeadBytes());
         entry.writeTo(output);
         entryCount++;
@@ -82,8 +92,18 @@ final class DocumentFileWriter implements Closeable {
 
     @Override
     public void close() throws IOException {
-        try (output) {
+        try (file;
+                var output = openStream(COMPRESSION_LEVEL)) {
             output.writeInt(0);
         }
+    }
+
+    /** The first call selects the level. */
+    private DataOutputStream openStream(int level) throws IOException {
+        if (stream == null) {
+            stream = new DataOutputStream(compressStream(file, level));
+            stream.writeInt(FORMAT_MARKER);
+        }
+        return stream;
     }
 }

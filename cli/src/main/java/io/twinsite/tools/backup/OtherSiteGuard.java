@@ -2,6 +2,7 @@ package io.twinsite.tools.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twinsite.model.Checksums;
 import io.twinsite.model.Key;
 import io.twinsite.protocol.config.Durations;
 import io.twinsite.protocol.config.Sites;
@@ -20,7 +21,6 @@ import io.twinsite.tools.api.ConflictQueries;
 import io.twinsite.tools.load.ContentWrite;
 import io.twinsite.tools.load.WriteOutcome;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -123,7 +123,7 @@ public final class OtherSiteGuard {
     }
 
     private CompletableFuture<WriteOutcome> sendAndRecord(ContentWrite write, boolean needsQueueCheck) {
-        int bodyHash = Arrays.hashCode(write.content().body());
+        int bodyHash = hashBody(write.content().body());
         if (write.mode() == ContentWrite.Mode.UPSERT) {
             upsertCounts.merge(write.key(), 1, Integer::sum);
         }
@@ -276,6 +276,10 @@ public final class OtherSiteGuard {
         String winnerBody = conflict.winner().bodyBase64();
         return bodyHash != null
                 && (winnerBody == null
-                        || bodyHash == Arrays.hashCode(Base64.getDecoder().decode(winnerBody)));
+                        || bodyHash == hashBody(Base64.getDecoder().decode(winnerBody)));
+    }
+
+    private static int hashBody(byte[] body) {
+        return Checksums.computeCrc32c(body, 0, body.length);
     }
 }

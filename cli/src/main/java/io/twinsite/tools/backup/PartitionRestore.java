@@ -10,6 +10,7 @@ import io.twinsite.tools.load.ContentWrite;
 import io.twinsite.tools.load.WriteOutcome;
 import io.twinsite.tools.scan.Dictionaries;
 import io.twinsite.tools.scan.PartitionScan;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,11 +67,11 @@ final class PartitionRestore {
         } else if (current != null && current.getChangeSequence() > planSequence) {
             skipped = skipped.withKey(record.getKey());
         } else if (current != null && !current.isDeleted()) {
-            submitWrite(record, ContentWrite.Mode.REPLACE, current.getCas());
+            submitWrite(record, ContentWrite.Mode.REPLACE, current);
         } else if (scan.isLost(record)) {
             replaceLostDocument(record);
         } else {
-            submitWrite(record, ContentWrite.Mode.INSERT, 0);
+            submitWrite(record, ContentWrite.Mode.INSERT, current);
         }
     }
 
@@ -101,7 +102,7 @@ final class PartitionRestore {
                             ContentWrite.Mode.UPSERT),
                     outcome -> requireDefiniteOutcome(key, outcome));
         }
-        submitWrite(record, ContentWrite.Mode.UPSERT, 0);
+        submitWrite(record, ContentWrite.Mode.UPSERT, null);
     }
 
     private static void requireDefiniteOutcome(Key key, WriteOutcome outcome) {
@@ -111,15 +112,21 @@ final class PartitionRestore {
         }
     }
 
-    private void submitWrite(RecordView record, ContentWrite.Mode mode, long expectedCas) {
+    private void submitWrite(RecordView record, ContentWrite.Mode mode, @Nullable RecordView current) {
         Key key = record.getKey();
         if (writer == null) {
             countOutcome(key, mode, WriteOutcome.WRITTEN);
-        } else {
-            writer.accept(
-                    new ContentWrite(key, backupDecoder.decodeContent(record), mode, expectedCas),
-                    outcome -> countOutcome(key, mode, outcome));
+            return;
         }
+        var write = new ContentWrite(
+                key,
+                backupDecoder.decodeContent(record),
+                mode,
+                current == null || current.isDeleted() ? 0 : current.getCas(),
+                mode == ContentWrite.Mode.UPSERT
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(current == null ? 0 : current.getTimestamp()));
+        writer.accept(write, outcome -> countOutcome(key, mode, outcome));
     }
 
     private void countOutcome(Key key, ContentWrite.Mode mode, WriteOutcome outcome) {

@@ -5,9 +5,11 @@ import static io.twinsite.tools.terminal.Quantities.formatMillis;
 
 import io.twinsite.model.CollectionName;
 import io.twinsite.protocol.config.ClusterFile;
+import io.twinsite.tools.Share;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.load.BulkLoader;
 import io.twinsite.tools.load.ContentClient;
+import io.twinsite.tools.load.DocumentFields;
 import io.twinsite.tools.load.LoadResult;
 import io.twinsite.tools.load.RecordReader;
 import io.twinsite.tools.terminal.ProgressBar;
@@ -42,7 +44,7 @@ final class LoadCommand implements Callable<Integer> {
     @Mixin
     private final OutputOptions output = new OutputOptions();
 
-    @Parameters(paramLabel = "FILE", description = "UTF-8 JSON Lines, or - for standard input.")
+    @Parameters(paramLabel = "FILE", description = "UTF-8 JSON Lines or a JSON array, or - for standard input.")
     private Path file = STANDARD_INPUT;
 
     @Option(
@@ -52,12 +54,33 @@ final class LoadCommand implements Callable<Integer> {
     private @Nullable String keyField;
 
     @Option(
+            names = "--added-key-field",
+            paramLabel = "NAME",
+            description = "Like --key-field, but remove the field, which `cbexport --include-key` added.")
+    private @Nullable String addedKeyField;
+
+    @Option(
+            names = "--scope-field",
+            paramLabel = "NAME",
+            description = "Take each whole document's scope from this field, and remove it.")
+    private @Nullable String scopeField;
+
+    @Option(
+            names = "--collection-field",
+            paramLabel = "NAME",
+            description = "Take each whole document's collection from this field, and remove it.")
+    private @Nullable String collectionField;
+
+    @Mixin
+    private final ShareOptions shareOptions = new ShareOptions();
+
+    @Option(
             names = "--collection",
             paramLabel = "[SCOPE.]NAME",
             description = "The collection of lines that name none. A missing collection is created.")
     private @Nullable String collection;
 
-    @Option(names = "--overwrite", description = "Replace existing documents.")
+    @Option(names = "--overwrite", description = "Replace existing documents, and accept deletes.")
     private boolean overwrite;
 
     @Option(
@@ -69,7 +92,7 @@ final class LoadCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         LoadResult result;
         try (InputStream input = file.equals(STANDARD_INPUT) ? System.in : new FileInputStream(file.toFile())) {
-            var reader = new RecordReader(input, keyField);
+            var reader = new RecordReader(input, selectFields());
             reader.setDefaultCollection(CollectionName.parseOrDefault(collection));
             reader.setAllowsIncomplete(allowsIncomplete);
             result = loadRecords(reader, Files.isRegularFile(file) ? Files.size(file) : 0);
@@ -81,11 +104,26 @@ final class LoadCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
+    private @Nullable DocumentFields selectFields() {
+        if (keyField != null && addedKeyField != null) {
+            throw new IllegalArgumentException("pass either --key-field or --added-key-field");
+        }
+        String field = keyField == null ? addedKeyField : keyField;
+        if (field == null && (scopeField != null || collectionField != null)) {
+            throw new IllegalArgumentException(
+                    "--scope-field and --collection-field need --added-key-field or --key-field");
+        }
+        return field == null ? null : new DocumentFields(field, addedKeyField != null, scopeField, collectionField);
+    }
+
     private LoadResult loadRecords(RecordReader reader, long fileBytes) throws IOException {
+        Share share = shareOptions.parseShare();
         ClusterFile cluster = clusterOptions.readClusterFile();
         try (var client = new ContentClient(cluster, site.resolveSite(clusterOptions));
                 var progressBar = new ProgressBar()) {
             var loader = new BulkLoader(client::sendWrite, overwrite);
+            int partitionCount = client.getPartitionCount();
+            loader.setKeyFilter(key -> share.hasItem(key.getPartition(partitionCount)));
             return loader.loadRecords(
                     reader,
                     count -> progressBar.updateProgress(
@@ -96,6 +134,14 @@ final class LoadCommand implements Callable<Integer> {
     private static String formatResult(LoadResult result) {
         String summary = "Loaded %s documents in %s."
                 .formatted(formatCount(result.loadedCount()), formatMillis(result.elapsedMillis()));
+        if (result.deletedCount() > 0) {
+            summary += " Applied %s deletes.".formatted(formatCount(result.deletedCount()));
+        }
+        if (result.repeatedCount() > 0) {
+            summary +=
+                    " %s replaced an earlier record of their key; if they are from different collections, pass --collection-field."
+                            .formatted(formatCount(result.repeatedCount()));
+        }
         if (result.retriedCount() > 0) {
             summary += " %s writes got no answer at first.".formatted(formatCount(result.retriedCount()));
         }
@@ -105,7 +151,8 @@ final class LoadCommand implements Callable<Integer> {
         }
         return result.skippedCount() == 0
                 ? summary
-                : "%s Skipped %s whose key exists; --overwrite replaces them."
-                        .formatted(summary, formatCount(result.skippedCount()));
+                : "%s Skipped %s whose key exists; --overwrite replaces them. The first: %s"
+                        .formatted(
+                                summary, formatCount(result.skippedCount()), String.join(", ", result.skippedKeys()));
     }
 }

@@ -2,17 +2,27 @@ package io.twinsite.tools.load;
 
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
+import java.util.OptionalLong;
 
 /**
- * A write that replaces a document's body, flags and user attributes.
+ * A write that replaces a document's body, flags and user attributes, or deletes it.
  *
- * @param expectedCas the CAS that the document must have; meaningful only for {@link Mode#REPLACE}
+ * @param expectedCas the CAS that the document must have; meaningful only for {@link Mode#REPLACE} and an attempt at a {@link
+ *     Mode#DELETE}
+ * @param readTimestamp if the caller has just tested the condition of an insert or a replacement, the timestamp of the
+ *     version that it saw, or 0 for none. That saves a read
  */
-public record ContentWrite(Key key, Content content, Mode mode, long expectedCas) {
+public record ContentWrite(Key key, Content content, Mode mode, long expectedCas, OptionalLong readTimestamp) {
     public enum Mode {
         INSERT,
         UPSERT,
-        REPLACE
+        REPLACE,
+        /** Succeeds for an absent document too. */
+        DELETE
+    }
+
+    public ContentWrite(Key key, Content content, Mode mode, long expectedCas) {
+        this(key, content, mode, expectedCas, OptionalLong.empty());
     }
 
     public ContentWrite(Key key, Content content, Mode mode) {

@@ -2,6 +2,11 @@ package io.twinsite.tools.load;
 
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
+import org.jspecify.annotations.Nullable;
 
-/** One document of the input, and the line that holds it, counted from 1. */
-record LoadRecord(long lineNumber, Key key, Content content) {}
+/**
+ * One record of the input, and the line at which it starts, counted from 1.
+ *
+ * @param content null for a delete
+ */
+record LoadRecord(long lineNumber, Key key, @Nullable Content content) {}

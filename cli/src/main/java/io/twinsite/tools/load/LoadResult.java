@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The outcome of a load.
  *
+ * @param deletedCount deletes, including those of absent documents
  * @param skippedCount records whose key already existed
+ * @param skippedKeys the first few of those keys
+ * @param repeatedCount whole documents without a collection that replaced an earlier record's other body
  * @param supersededCount records whose key another client wrote while the load's write was unanswered or queued
  * @param supersededKeys the first few of those keys
  * @param retriedCount records with an unanswered attempt; each is also in one of the other counts
@@ -14,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record LoadResult(
         long loadedCount,
+        long deletedCount,
         long skippedCount,
+        List<String> skippedKeys,
+        long repeatedCount,
         long supersededCount,
         List<String> supersededKeys,
         long retriedCount,

@@ -32,53 +32,67 @@ final class RecordParser {
 
     private final JsonParser parser;
     private final byte[] line;
-    private final String keyField;
-    private final boolean storesWholeLine;
+
     private final SortedMap<String, String> attributes = new TreeMap<>();
     private @Nullable Key key;
     private byte @Nullable [] body;
     private @Nullable Integer flags;
     private @Nullable CollectionName collection;
+    private @Nullable Boolean isDeleted;
     private long expiryMillis = Content.NO_EXPIRY;
     private int defaultFlags = Content.JSON_FLAGS;
 
-    /** {@code parser} is at the start of the object. With a {@code keyField}, the whole object is the body. */
-    RecordParser(JsonParser parser, byte[] line, @Nullable String keyField) {
+    /** {@code parser} is at the start of the object. */
+    RecordParser(JsonParser parser, byte[] line) {
         this.parser = parser;
         this.line = line;
-        this.keyField = requireNonNullElse(keyField, "key");
-        this.storesWholeLine = keyField != null;
     }
 
     LoadRecord parseRecord(long lineNumber, CollectionName defaultCollection) throws IOException {
-        int objectOffset = getTokenOffset();
         for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
             parser.nextToken();
-            if (field.equals(keyField)) {
-                requireField(key == null, field);
-                key = parseKey();
-            } else if (storesWholeLine) {
-                parser.skipChildren();
-            } else {
-                parseField(field);
-            }
+            parseField(field);
         }
-        body = storesWholeLine ? copyParsedBytes(objectOffset) : body;
-        if (key == null || body == null) {
-            throw new IllegalArgumentException("field \"%s\" is missing".formatted(key == null ? keyField : "body"));
+        if (key == null) {
+            throw new IllegalArgumentException("field \"key\" is missing");
+        }
+        CollectionName recordCollection = requireNonNullElse(collection, defaultCollection);
+        Key recordKey = recordCollection.isDefault() ? key : new Key(recordCollection, key.getBytes());
+        return new LoadRecord(lineNumber, recordKey, createContent());
+    }
+
+    /** Returns null for a delete. */
+    private @Nullable Content createContent() {
+        if (Boolean.TRUE.equals(isDeleted)) {
+            // Data frame libraries write null for a field that only other lines have.
+            if ((body != null && !Arrays.equals(body, "null".getBytes(UTF_8))) || !attributes.isEmpty()) {
+                throw new IllegalArgumentException("a delete has no body and no attributes: key=" + key);
+            }
+            return null;
+        }
+        if (body == null) {
+            throw new IllegalArgumentException("field \"body\" is missing");
         }
         Validation.requireInRange("body_bytes", body.length, 0, Limits.MAX_BODY_BYTES);
         Attributes userAttributes = attributes.isEmpty() ? Attributes.EMPTY : Attributes.fromMap(attributes);
         Validation.requireInRange("attribute_bytes", userAttributes.getSizeBytes(), 0, Limits.MAX_ATTRIBUTE_BYTES);
-        CollectionName recordCollection = requireNonNullElse(collection, defaultCollection);
-        return new LoadRecord(
-                lineNumber,
-                recordCollection.isDefault() ? key : new Key(recordCollection, key.getBytes()),
-                new Content(requireNonNullElse(flags, defaultFlags), Content.RAW, body, userAttributes, expiryMillis));
+        return new Content(requireNonNullElse(flags, defaultFlags), Content.RAW, body, userAttributes, expiryMillis);
     }
 
     private void parseField(String field) throws IOException {
         switch (field) {
+            case "key" -> {
+                requireField(key == null, field);
+                key = parseKey(parser, field);
+            }
+            case "deleted" -> {
+                requireField(isDeleted == null, field);
+                if (!parser.currentToken().isBoolean() && !parser.hasToken(JsonToken.VALUE_NULL)) {
+                    throw new IllegalArgumentException(
+                            "field \"deleted\" must be true or false: value=%.40s".formatted(parser.getText()));
+                }
+                isDeleted = parser.hasToken(JsonToken.VALUE_TRUE);
+            }
             case "key_base64" -> {
                 requireField(key == null, field);
                 key = new Key(parseBase64(field));
@@ -176,7 +190,7 @@ final class RecordParser {
         return copyParsedBytes(valueOffset);
     }
 
-    private Key parseKey() throws IOException {
+    static Key parseKey(JsonParser parser, String keyField) throws IOException {
         String text = parser.getText();
         if (!parser.hasToken(JsonToken.VALUE_STRING) && !parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
             throw new IllegalArgumentException(

@@ -1,7 +1,5 @@
 package io.twinsite.tools.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -12,16 +10,14 @@ import io.twinsite.model.Limits;
 import io.twinsite.tools.ToolException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Parses UTF-8 JSON Lines into documents whose bodies keep the input's exact bytes. */
+/** Parses UTF-8 JSON Lines, or one JSON array, into documents whose bodies keep the input's exact bytes. */
 public final class RecordReader {
     /** Holds the largest body in base64, and attributes whose names are escaped throughout. */
     private static final int MAX_LINE_BYTES = Limits.MAX_BODY_BYTES / 3 * 4 + 8 * Limits.MAX_ATTRIBUTE_BYTES;
 
-    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
     private static final JsonFactory JSON_FACTORY = JsonFactory.builder()
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()
@@ -33,17 +29,16 @@ public final class RecordReader {
     private static final Pattern JACKSON_ADVICE =
             Pattern.compile("(: enable `| \\(not recognized as| \\(for \\w+ starting).*");
 
-    private final LineReader lines;
-    private final @Nullable String keyField;
+    private final RecordSplitter lines;
+    private final @Nullable DocumentFields fields;
     private final ExportMarkers exportMarkers = new ExportMarkers();
     private boolean allowsIncomplete;
     private CollectionName defaultCollection = CollectionName.DEFAULT;
-    private long lineNumber;
 
-    /** With a {@code keyField}, each line is a document; otherwise it has the fields {@code key} and {@code body}. */
-    public RecordReader(InputStream input, @Nullable String keyField) {
-        this.lines = new LineReader(input, MAX_LINE_BYTES);
-        this.keyField = keyField;
+    /** With {@code fields}, each record is a document; otherwise it has the fields {@code key} and {@code body}. */
+    public RecordReader(InputStream input, @Nullable DocumentFields fields) {
+        this.lines = new RecordSplitter(input, MAX_LINE_BYTES);
+        this.fields = fields;
     }
 
     /** Sets whether the input may be empty, or hold the first line of an export without its last. */
@@ -56,6 +51,11 @@ public final class RecordReader {
         this.defaultCollection = defaultCollection;
     }
 
+    /** Returns whether records of different collections would look alike, if the input had any. */
+    boolean mayOmitCollections() {
+        return fields != null && fields.collectionField() == null;
+    }
+
     public long getReadByteCount() {
         return lines.getReadByteCount();
     }
@@ -64,16 +64,16 @@ public final class RecordReader {
     @Nullable
     LoadRecord readRecord() throws IOException {
         while (true) {
-            lineNumber++;
+
             try {
-                byte[] line = lines.readLine();
+                byte[] line = lines.readRecord();
                 if (line == null) {
                     if (!allowsIncomplete) {
                         requireCompleteInput();
                     }
                     return null;
                 }
-                LoadRecord record = parseLine(removeByteOrderMark(line));
+                LoadRecord record = parseLine(line);
                 if (record != null) {
                     return record;
                 }
@@ -110,7 +110,10 @@ public final class RecordReader {
             }
             if (parser.isExpectedStartObjectToken()) {
                 int startOffset = (int) parser.currentTokenLocation().getByteOffset();
-                LoadRecord record = new RecordParser(parser, line, keyField).parseRecord(lineNumber, defaultCollection);
+                LoadRecord record = fields == null
+                        ? new RecordParser(parser, line).parseRecord(lines.getLineNumber(), defaultCollection)
+                        : new DocumentParser(parser, line, fields)
+                                .parseRecord(lines.getLineNumber(), defaultCollection);
                 exportMarkers.countMarkers(
                         line, startOffset, (int) parser.currentLocation().getByteOffset());
                 if (parser.nextToken() == null) {
@@ -118,18 +121,11 @@ public final class RecordReader {
                 }
             }
             throw new IllegalArgumentException(
-                    "each line must hold exactly one JSON object, not an array, and end with LF or CRLF");
+                    "each line or list element must hold exactly one JSON object, and a line must end with LF or CRLF");
         }
     }
 
-    /** Applies to every line, because concatenated files each keep their mark. */
-    private static byte[] removeByteOrderMark(byte[] line) {
-        int length = BYTE_ORDER_MARK.length;
-        boolean hasMark = line.length >= length && Arrays.equals(line, 0, length, BYTE_ORDER_MARK, 0, length);
-        return hasMark ? Arrays.copyOfRange(line, length, line.length) : line;
-    }
-
     private ToolException createLineException(String message, Exception cause) {
-        return new ToolException("line %d: %s".formatted(lineNumber, message), cause);
+        return new ToolException("line %d: %s".formatted(lines.getLineNumber(), message), cause);
     }
 }

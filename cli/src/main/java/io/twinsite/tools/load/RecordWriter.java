@@ -13,6 +13,7 @@ import io.twinsite.model.Key;
 import io.twinsite.protocol.http.ExpiryTimes;
 import io.twinsite.tools.terminal.Terminal;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -26,6 +27,8 @@ final class RecordWriter {
                     .maxNestingDepth(StreamReadConstraints.DEFAULT_MAX_DEPTH - 2)
                     .build())
             .build();
+
+    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
     private RecordWriter() {}
 
@@ -108,13 +111,17 @@ final class RecordWriter {
         return Arrays.equals(escaped, 0, escaped.length, buffer, offset, offset + length);
     }
 
-    // The loop has no branch, so the compiler vectorizes it.
+    // Tests eight bytes at once. A byte below a space borrows into its high bit, and one above a tilde has it or
+    // carries into it.
     private static boolean isPrintableAscii(byte[] buffer, int offset, int length) {
-        int signs = 0;
-        for (int index = offset; index < offset + length; index++) {
-            signs |= (buffer[index] - ' ') | ('~' - buffer[index]);
+        var bytes = ByteBuffer.wrap(buffer, offset, length);
+        long highBits = 0;
+        while (bytes.hasRemaining()) {
+            long word =
+                    bytes.remaining() >= Long.BYTES ? bytes.getLong() : EACH_BYTE * Byte.toUnsignedLong(bytes.get());
+            highBits |= word | (word - EACH_BYTE * ' ') | (word + EACH_BYTE);
         }
-        return signs >= 0;
+        return (highBits & EACH_BYTE << (Byte.SIZE - 1)) == 0;
     }
 
     private static void writeText(ByteWriter line, String text) {

@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -74,9 +75,18 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
                 Stream.of("_vv.vector." + site, "$queued_writes")
                         .map(path -> new PathSpec(PathSpec.GET, PathSpec.FLAG_ATTRIBUTE, path, KvFrame.NO_BYTES))
                         .toList());
-        this.fences = new WriteFences(kvClient.getClusterMap().leaderIndexes().length, this::renewFence);
+        this.fences = new WriteFences(getPartitionCount(), this::renewFence);
         var _ = eventLoops.scheduleWithFixedDelay(
                 this::closeClientsOfDeposedNodes, 0, RETRY_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    int getPartitionCount() {
+        return kvClient.getClusterMap().leaderIndexes().length;
+    }
+
+    /** Returns the thread on which requests are cheapest. */
+    ScheduledExecutorService getEventLoop() {
+        return eventLoops;
     }
 
     @Override
@@ -175,15 +185,20 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
     }
 
     private static KvRequest toKvRequest(ContentWrite write) {
+
         int opcode = switch (write.mode()) {
             case INSERT -> KvOpcode.INSERT;
             case UPSERT -> KvOpcode.UPSERT;
+            case DELETE -> KvOpcode.REMOVE;
             case REPLACE -> KvOpcode.REPLACE;
         };
-        byte[] extras = ByteBuffer.allocate(2 * Integer.BYTES)
-                .putInt(write.content().flags())
-                .putInt((int) TimeUnit.MILLISECONDS.toSeconds(write.content().expiryMillis()))
-                .array();
+        byte[] extras = opcode == KvOpcode.REMOVE
+                ? KvFrame.NO_BYTES
+                : ByteBuffer.allocate(2 * Integer.BYTES)
+                        .putInt(write.content().flags())
+                        .putInt((int)
+                                TimeUnit.MILLISECONDS.toSeconds(write.content().expiryMillis()))
+                        .array();
         return new KvRequest(
                 opcode,
                 write.key(),
@@ -238,6 +253,7 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
         return switch (write.mode()) {
             case INSERT -> request.setHeader("If-None-Match", "*");
             case UPSERT -> request;
+            case DELETE -> throw new IllegalArgumentException("a delete has no attributes: key=" + write.key());
             case REPLACE -> request.setHeader("If-Match", "\"" + write.expectedCas() + "\"");
         };
     }

@@ -1,11 +1,10 @@
 package io.twinsite.tools.load;
 
 import io.twinsite.model.Key;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each attempt of a write with its partition's fence, and revokes that fence if the attempt goes unanswered. The
@@ -21,17 +20,18 @@ final class WriteFences {
 
     private final int partitionCount;
     private final BiFunction<Key, Long, CompletableFuture<Long>> renewer;
-    private final Map<Integer, Renewal> renewalsByPartition = new HashMap<>();
+    private final @Nullable Renewal[] renewalsByPartition;
 
     /** {@code renewer} revokes the given fence in the partition of the key, and returns the current one. */
     WriteFences(int partitionCount, BiFunction<Key, Long, CompletableFuture<Long>> renewer) {
         this.partitionCount = partitionCount;
         this.renewer = renewer;
+        this.renewalsByPartition = new Renewal[partitionCount];
     }
 
     /** Completes once no unanswered attempt for {@code key} can take effect, other than from a lock's queue. */
     synchronized CompletableFuture<Long> getFence(Key key) {
-        Renewal renewal = renewalsByPartition.get(key.getPartition(partitionCount));
+        Renewal renewal = renewalsByPartition[key.getPartition(partitionCount)];
         if (renewal == null) {
             return startRenewal(key, NO_FENCE);
         }
@@ -61,7 +61,7 @@ final class WriteFences {
 
     // Any later renewal has revoked the fence, or will have before it succeeds.
     private synchronized void revokeFence(Key key, long fence) {
-        Renewal renewal = renewalsByPartition.get(key.getPartition(partitionCount));
+        Renewal renewal = renewalsByPartition[key.getPartition(partitionCount)];
         if (fence != NO_FENCE
                 && renewal != null
                 && renewal.fence().state() == CompletableFuture.State.SUCCESS
@@ -72,7 +72,7 @@ final class WriteFences {
 
     private CompletableFuture<Long> startRenewal(Key key, long revokedFence) {
         var renewal = new Renewal(revokedFence, renewer.apply(key, revokedFence));
-        renewalsByPartition.put(key.getPartition(partitionCount), renewal);
+        renewalsByPartition[key.getPartition(partitionCount)] = renewal;
         return renewal.fence();
     }
 }

@@ -38,7 +38,20 @@ final class WriteResolver {
     /** The outcome is {@code AMBIGUOUS} only if a read fails, or {@code timeout} passes after an unanswered attempt. */
     static CompletableFuture<WriteOutcome> executeWrite(ContentStore store, ContentWrite write, Duration timeout) {
         var resolver = new WriteResolver(store, write, timeout);
-        return resolver.readAndContinue().handle(resolver::completeOutcome);
+        return resolver.startWrite().handle(resolver::completeOutcome);
+    }
+
+    // Every later write has a higher timestamp than the version that the caller saw.
+    private CompletableFuture<WriteOutcome> startWrite() {
+        if (write.readTimestamp().isEmpty()) {
+            return readAndContinue();
+        }
+        baselineTimestamp = write.readTimestamp().getAsLong();
+        return sendAttempt(write);
+    }
+
+    private CompletableFuture<WriteOutcome> sendAttempt(ContentWrite attempt) {
+        return store.sendAttempt(attempt).thenCompose(outcome -> handleOutcome(attempt, outcome));
     }
 
     private CompletableFuture<WriteOutcome> readAndContinue() {
@@ -52,13 +65,23 @@ final class WriteResolver {
             // The unanswered attempt may be in the lock's queue.
             return retryAfterDelay(unansweredAttempt);
         } else if (state.localWriteTimestamp() > baselineTimestamp) {
-            return store.hasContent(write.key(), write.content())
-                    .thenApply(hasContent -> hasContent ? WriteOutcome.WRITTEN : WriteOutcome.SUPERSEDED);
+            return confirmOutcome(state);
+        }
+        if (write.mode() == Mode.DELETE && state.presence() == Presence.ABSENT) {
+            return completedFuture(WriteOutcome.WRITTEN);
         }
         ContentWrite attempt = selectAttempt(state);
         return attempt == null
                 ? completedFuture(new WriteOutcome(Status.REJECTED, "the condition is false"))
-                : store.sendAttempt(attempt).thenCompose(outcome -> handleOutcome(attempt, outcome));
+                : sendAttempt(attempt);
+    }
+
+    /** Returns whether the document, which has been written since the first read, is as the write would leave it. */
+    private CompletableFuture<WriteOutcome> confirmOutcome(DocumentState state) {
+        CompletableFuture<Boolean> isAsWritten = write.mode() == Mode.DELETE
+                ? completedFuture(state.presence() == Presence.ABSENT)
+                : store.hasContent(write.key(), write.content());
+        return isAsWritten.thenApply(isWritten -> isWritten ? WriteOutcome.WRITTEN : WriteOutcome.SUPERSEDED);
     }
 
     /** Returns null if the write's condition is false in {@code state}. */
@@ -71,6 +94,10 @@ final class WriteResolver {
             case INSERT -> isLive ? null : write;
             case REPLACE -> isLive && (state.isLocked() || state.cas() == write.expectedCas()) ? write : null;
             // A condition fences a delayed attempt, but would never hold on a locked or busy document.
+            case DELETE ->
+                wasRejected || state.isLocked()
+                        ? write
+                        : new ContentWrite(write.key(), write.content(), Mode.DELETE, state.cas());
             case UPSERT ->
                 wasRejected || state.isLocked()
                         ? write
@@ -97,12 +124,18 @@ final class WriteResolver {
             // It lost to the lock's holder, and is in the conflict log.
             return completedFuture(WriteOutcome.SUPERSEDED);
         }
+        if (attempt.mode() == Mode.DELETE && attempt.expectedCas() == 0) {
+            // It lost to the lock's holder, or found the document absent.
+            return store.readState(write.key()).thenCompose(this::confirmOutcome);
+        }
         wasRejected = true;
         if (unansweredAttempt != null) {
             // The unanswered attempt may have been committed after the last read.
             return retryAfterDelay(unansweredAttempt);
         }
-        return write.mode() == Mode.UPSERT ? readAndContinue() : completedFuture(outcome);
+        return write.mode() == Mode.UPSERT || write.mode() == Mode.DELETE
+                ? readAndContinue()
+                : completedFuture(outcome);
     }
 
     private CompletableFuture<WriteOutcome> retryAfterDelay(WriteOutcome outcomeAtTimeout) {

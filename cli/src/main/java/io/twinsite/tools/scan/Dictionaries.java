@@ -53,15 +53,7 @@ public final class Dictionaries {
         /** Makes the content of {@code record} view its raw body until the next call, and returns it. */
         public ContentView decodeView(RecordView record) {
             ContentView content = record.getContent();
-            if (content.getEncoding() == BodyDecompressor.BLOCK_ENCODING) {
-                decompressor.decompressBlocks(content);
-            } else if (BodyDecompressor.usesDictionary(content.getEncoding())) {
-                decompressor.decompressBody(
-                        content,
-                        getDictionary(BodyDecompressor.readDictionaryId(content))
-                                .tables(),
-                        buffer);
-            }
+            decompressor.decodeBody(content, id -> getDictionary(id).tables(), buffer);
             return content;
         }
 

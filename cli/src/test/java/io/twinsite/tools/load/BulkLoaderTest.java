@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +57,33 @@ class BulkLoaderTest {
 
         assertThat(result.loadedCount()).isZero();
         assertThat(result.error()).startsWith("line 1: attribute");
+    }
+
+    @Test
+    void stopsAtKeyThatMayBelongToTwoCollections() throws IOException {
+        String input =
+                IntStream.range(0, 5000).mapToObj("{\"id\":%d}\n"::formatted).collect(Collectors.joining())
+                        + "{\"id\":7}\n{\"id\":7,\"collection\":\"trucks\"}\n";
+
+        assertThat(loadInput(input, DocumentFields.ofKey("id"), false).error())
+                .contains("line 5002", "--collection-field", "key=7");
+        assertThat(loadInput(input, DocumentFields.ofKey("id"), true).repeatedCount())
+                .isOne();
+    }
+
+    @Test
+    void deletesOnlyWithOverwrite() throws IOException {
+        String input = "{\"key\":\"a\",\"deleted\":true}\n{\"key\":\"b\",\"deleted\":false,\"body\":1}";
+
+        LoadResult result = loadInput(input, null, true);
+
+        assertThat(List.of(result.deletedCount(), result.loadedCount())).containsExactly(1L, 1L);
+        assertThat(loadInput(input, null, false).error()).contains("line 1: a delete needs --overwrite");
+    }
+
+    private static LoadResult loadInput(String input, DocumentFields fields, boolean overwrite) throws IOException {
+        return new BulkLoader(_ -> CompletableFuture.completedFuture(WriteOutcome.WRITTEN), overwrite)
+                .loadRecords(new RecordReader(new ByteArrayInputStream(input.getBytes(UTF_8)), fields), _ -> {});
     }
 
     private static LoadResult loadRecords(boolean overwrite, Status... statuses) throws IOException {

@@ -18,6 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordReaderTest {
+    private static final DocumentFields CBEXPORT_FIELDS = new DocumentFields("id", true, "s", "c");
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -63,6 +65,8 @@ class RecordReaderTest {
             {"attributes":{"_import":1}}        | site-local or repeated: name=_import
             {"attributes_base64":{"a":"/w=="}}  | not valid UTF-8: name=a
             [1]                                 | exactly one JSON object
+            {"key":"b","deleted":1}             | must be true or false: value=1
+            {"key":"b","deleted":true,"body":1} | a delete has no body
             {key:"b"}                           | not valid UTF-8 JSON
             """)
     void namesLineOfBadRecord(String line, String expectedMessage) {
@@ -100,8 +104,70 @@ class RecordReaderTest {
                 .hasMessageContaining("line 1: line is too long");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        {"s":"fleet","c":"trucks","id":"a","x":1.10}        | {"x":1.10}
+        {"x":1.10,"s":"fleet","c":"trucks","id":"a"}        | {"x":1.10}
+        {"c":"trucks","x":",","id":"a","y":{"s":2},"s":"fleet"} | {"x":",","y":{"s":2}}
+        { "id" : "a" , "x" : "ä" , "s" : "fleet" , "c" : "trucks" } | { "x" : "ä"   }
+        {"id":"a","s":"fleet","c":"trucks"}                 | {}
+        """)
+    void removesFieldsThatCbexportAdded(String record, String expectedBody) throws IOException {
+        assertThat(readDocuments(record, CBEXPORT_FIELDS))
+                .containsExactly("1 a (collection fleet.trucks) " + expectedBody);
+    }
+
+    @Test
+    void keepsOneKeyOfTwoCollectionsApart() throws IOException {
+        String input = "{'s':'_default','c':'_default','id':7,'x':1}\n{'s':'fleet','c':'trucks','x':2,'id':7}";
+
+        assertThat(readDocuments(input.replace('\'', '"'), CBEXPORT_FIELDS))
+                .containsExactly("1 7 {\"x\":1}", "2 7 (collection fleet.trucks) {\"x\":2}");
+        assertThatThrownBy(() -> readDocuments("{\"id\":7,\"s\":\"fleet\"}", CBEXPORT_FIELDS))
+                .hasMessage("line 1: field \"c\" is missing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1 << 20})
+    void readsList(int bytesPerRead) throws IOException {
+        String list = "\uFEFF\r\n[{'id':'a','x':'],\\'\\\\'},\r\n\r\n  {'id':'b',\n'x':[{}]}\n,{'id':'c'}]\n"
+                .replace('\'', '"');
+        var input = new ByteArrayInputStream(list.getBytes(UTF_8)) {
+            @Override
+            public synchronized int read(byte[] bytes, int offset, int length) {
+                return super.read(bytes, offset, Math.min(length, bytesPerRead));
+            }
+        };
+
+        assertThat(readRecords(new RecordReader(input, DocumentFields.ofKey("id"))).stream()
+                        .map(text -> text.replace('"', '\'')))
+                .containsExactly("2 a {'id':'a','x':'],\\'\\\\'}", "4 b {'id':'b',\n'x':[{}]}", "6 c {'id':'c'}");
+        assertThat(readRecords("[\n]".getBytes(UTF_8), "id")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        [{"id":1},{"id":2}    | the list is truncated
+        [{"id":1},            | the list is truncated
+        [{"id":1}][{"id":2}]  | text follows the list
+        [{"id":1}{"id":2}]    | exactly one JSON object
+        [{"id":1},2]          | exactly one JSON object
+        """)
+    void rejectsBadList(String input, String expectedMessage) {
+        assertThatThrownBy(() -> readRecords(input.getBytes(UTF_8), "id"))
+                .hasMessageContainingAll("line 1:", expectedMessage);
+    }
+
+    private static List<String> readDocuments(String input, DocumentFields fields) throws IOException {
+        return readRecords(new RecordReader(new ByteArrayInputStream(input.getBytes(UTF_8)), fields));
+    }
+
     private static List<String> readRecords(byte[] input, String keyField) throws IOException {
-        var reader = new RecordReader(new ByteArrayInputStream(input), keyField);
+        return readRecords(new RecordReader(
+                new ByteArrayInputStream(input), keyField == null ? null : DocumentFields.ofKey(keyField)));
+    }
+
+    private static List<String> readRecords(RecordReader reader) throws IOException {
         var records = new ArrayList<String>();
         for (LoadRecord record = reader.readRecord(); record != null; record = reader.readRecord()) {
             records.add(record.lineNumber() + " " + record.key() + " "

@@ -59,6 +59,20 @@ class RecordWriterTest {
     }
 
     @Test
+    void embedsOnlyPrintableBytes() {
+        for (int value = 0; value < 256; value++) {
+            for (int offset = 1; offset < 20; offset++) {
+                byte[] body = ('"' + "x".repeat(19) + '"').getBytes(UTF_8);
+                body[offset] = (byte) value;
+
+                assertThat(formatLine(Key.of("a"), Content.ofRaw(0, body)).contains("body_base64"))
+                        .as("value=%d, offset=%d", value, offset)
+                        .isEqualTo(value < ' ' || value > '~' || value == '"' || value == '\\');
+            }
+        }
+    }
+
+    @Test
     void keepsCollectionAndExpiry() throws IOException {
         assertRoundTrip(
                 Key.of(CollectionName.parse("fleet.pallets"), "a"),

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteResolverTest {
     private static final WriteOutcome UNANSWERED = new WriteOutcome(Status.AMBIGUOUS, "connection lost");
@@ -30,7 +32,7 @@ class WriteResolverTest {
     private final FakeDocument document = new FakeDocument();
 
     @ParameterizedTest
-    @EnumSource(Mode.class)
+    @EnumSource(names = {"INSERT", "UPSERT", "REPLACE"})
     void countsUnansweredAttemptThatTookEffectWithoutRepeatingIt(Mode mode) {
         ContentWrite write = prepareWrite(mode);
         document.loseNextResponse(() -> {});
@@ -40,7 +42,7 @@ class WriteResolverTest {
     }
 
     @ParameterizedTest
-    @EnumSource(Mode.class)
+    @EnumSource(names = {"INSERT", "UPSERT", "REPLACE"})
     void repeatsLostAttempt(Mode mode) {
         ContentWrite write = prepareWrite(mode);
         document.loseNextRequest(() -> {});
@@ -50,7 +52,7 @@ class WriteResolverTest {
     }
 
     @ParameterizedTest
-    @EnumSource(Mode.class)
+    @EnumSource(names = {"INSERT", "UPSERT", "REPLACE"})
     void revivesNoDocumentThatIsDeletedAfterUnansweredAttempt(Mode mode) {
         ContentWrite write = prepareWrite(mode);
         document.loseNextResponse(() -> document.writeLocally(null));
@@ -60,7 +62,7 @@ class WriteResolverTest {
     }
 
     @ParameterizedTest
-    @EnumSource(Mode.class)
+    @EnumSource(names = {"INSERT", "UPSERT", "REPLACE"})
     void replacesNoWriteThatFollowsUnansweredAttempt(Mode mode) {
         ContentWrite write = prepareWrite(mode);
         document.loseNextResponse(() -> document.writeLocally("scanned"));
@@ -70,7 +72,7 @@ class WriteResolverTest {
     }
 
     @ParameterizedTest
-    @EnumSource(Mode.class)
+    @EnumSource(names = {"INSERT", "UPSERT", "REPLACE"})
     void countsUnansweredAttemptThatOvertakesItsRepetition(Mode mode) {
         ContentWrite write = prepareWrite(mode);
         document.loseNextRequest(() -> {});
@@ -174,6 +176,56 @@ class WriteResolverTest {
     }
 
     /** Returns a write whose condition holds. */
+    @Test
+    void repeatsLostDeleteAndCountsUnansweredOne() {
+        ContentWrite write = prepareWrite(Mode.DELETE);
+        document.loseNextRequest(() -> {});
+        document.loseNextResponse(() -> {});
+
+        assertThat(executeWrite(write)).isEqualTo(new WriteOutcome(Status.WRITTEN, "", true));
+        assertThat(document.body).isNull();
+        assertThat(executeWrite(write)).as("of an absent document").isEqualTo(WriteOutcome.WRITTEN);
+        assertThat(document.attempts).hasSize(2);
+    }
+
+    @Test
+    void deletesNoDocumentThatIsCreatedAfterUnansweredDelete() {
+        ContentWrite write = prepareWrite(Mode.DELETE);
+        document.loseNextResponse(() -> document.writeLocally("scanned"));
+
+        assertThat(executeWrite(write).status()).isEqualTo(Status.SUPERSEDED);
+        assertThat(document.body).isEqualTo("scanned");
+    }
+
+    @Test
+    void deletesDocumentThatChangesBeforeEachAttempt() {
+        ContentWrite write = prepareWrite(Mode.DELETE);
+        document.readListener = () -> document.cas++;
+
+        assertThat(executeWrite(write).status()).isEqualTo(Status.WRITTEN);
+        assertThat(document.body).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesBaselineFromCallersRead(boolean isDeletedMeanwhile) {
+        document.writeLocally(null);
+        var write = new ContentWrite(
+                Key.of("key"),
+                Content.ofRaw(0, LOADED.getBytes(UTF_8)),
+                Mode.INSERT,
+                0,
+                OptionalLong.of(document.timestamp));
+        document.readListener = () -> assertThat(document.attempts).isNotEmpty();
+        if (isDeletedMeanwhile) {
+            document.loseNextResponse(() -> document.writeLocally(null));
+        } else {
+            document.loseNextRequest(() -> {});
+        }
+
+        assertThat(executeWrite(write).status()).isEqualTo(isDeletedMeanwhile ? Status.SUPERSEDED : Status.WRITTEN);
+    }
+
     private ContentWrite prepareWrite(Mode mode) {
         if (mode != Mode.INSERT) {
             document.writeLocally("old");
@@ -227,11 +279,15 @@ class WriteResolverTest {
                 case INSERT -> body == null;
                 case REPLACE -> body != null && cas == attempt.expectedCas();
                 case UPSERT -> true;
+                case DELETE -> body != null && (attempt.expectedCas() == 0 || cas == attempt.expectedCas());
             };
             if (!isConditionTrue) {
                 return new WriteOutcome(Status.REJECTED, "");
             }
-            writeLocally(new String(attempt.content().body(), UTF_8));
+            writeLocally(
+                    attempt.mode() == ContentWrite.Mode.DELETE
+                            ? null
+                            : new String(attempt.content().body(), UTF_8));
             return WriteOutcome.WRITTEN;
         }
 

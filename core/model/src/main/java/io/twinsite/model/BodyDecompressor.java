@@ -3,6 +3,7 @@ package io.twinsite.model;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdDictDecompress;
 import java.nio.ByteBuffer;
+import java.util.function.LongFunction;
 
 /**
  * One thread's zstd contexts. A small compressed body is the dictionary's ID, the raw length as a varint, and a zstd frame
@@ -46,6 +47,15 @@ public final class BodyDecompressor implements AutoCloseable {
     public static long readDictionaryId(ContentView compressed) {
         return new ByteReader(compressed.getBodyBuffer(), compressed.getBodyOffset(), compressed.getBodyBytes())
                 .readLong();
+    }
+
+    /** Like {@link #decompressBody}, for any encoding. {@code dictionaries} finds one by its ID. */
+    public void decodeBody(ContentView content, LongFunction<ZstdDictDecompress> dictionaries, byte[] reusableBuffer) {
+        if (usesDictionary(content.getEncoding())) {
+            decompressBody(content, dictionaries.apply(readDictionaryId(content)), reusableBuffer);
+        } else if (content.getEncoding() == BLOCK_ENCODING) {
+            decompressBlocks(content);
+        }
     }
 
     /** Makes {@code content} view its raw body: in {@code reusableBuffer} if that has room, or else in an array of its size. */

@@ -209,6 +209,7 @@ final class PartitionLeader {
     boolean trySubmit(Key key, SmallWrite write, Consumer<Response> callback) {
         if (hooks.getMode() != PartitionMode.NORMAL
                 || findLoadRefusal(/* addsData= */ true) != null
+                || writeFence.isRevoked(write.getFence())
                 || rangeGuard.isGuarded(key)
                 || locks.isBlocked(key)
                 || (write.getCondition().kind() != Condition.Kind.NONE && expirer.isDue(key))

@@ -23,8 +23,10 @@ final class WriteFence {
     }
 
     Response.@Nullable Failure findRefusal(Request request) {
-        return request instanceof Request.Write write && write.fence() != NO_FENCE && write.fence() != fence
-                ? FENCED
-                : null;
+        return request instanceof Request.Write write && isRevoked(write.fence()) ? FENCED : null;
+    }
+
+    boolean isRevoked(long writeFence) {
+        return writeFence != NO_FENCE && writeFence != fence;
     }
 }

@@ -8,17 +8,20 @@ import io.twinsite.distribution.fixture.TestCluster;
 import io.twinsite.model.Key;
 import io.twinsite.model.KeyPrefix;
 import io.twinsite.model.Site;
+import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.scan.KnownVersions;
 import io.twinsite.protocol.scan.PartitionPage;
 import io.twinsite.protocol.scan.RecordPage;
 import io.twinsite.protocol.scan.RecordQuery;
 import io.twinsite.protocol.scan.ScanEntry;
+import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.backup.BackupSummary;
 import io.twinsite.tools.scan.SitePages;
 import io.twinsite.tools.scan.SiteScanner;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -38,6 +41,10 @@ class RecordScanIT {
     static final TestCluster CLUSTER = new TestCluster();
 
     private static final int DOCUMENT_COUNT = 4000;
+
+    /** Such a body is compressed in blocks, without a dictionary. */
+    private static final int LARGE_WORD_COUNT = 40_000;
+
     private static final Path RELEASED_BACKUPS = Path.of("src/test/resources/backups-0.3.0");
 
     @TempDir
@@ -128,7 +135,8 @@ class RecordScanIT {
 
     /** The sweep follows up to 2 s after the expiry, so it has left most of the documents when they are scanned. */
     @Test
-    void scansExpiredDocumentAsTombstoneBeforeSweep() {
+    void scansAndCountsExpiredDocumentAsTombstoneBeforeSweep() {
+        long initialCount = countDocuments();
         Instant expiry = Instant.now().plusSeconds(2).truncatedTo(ChronoUnit.SECONDS);
         try (var pages = connectToSite()) {
             List<Key> keys = IntStream.range(0, 16)
@@ -139,6 +147,8 @@ class RecordScanIT {
                             .setParameter("expiry", expiry)
                             .setBody("{}")));
             Conditions.waitUntilAsserted(() -> assertThat(Instant.now()).isAfter(expiry.plusMillis(100)));
+
+            assertThat(countDocuments()).isEqualTo(initialCount);
 
             for (Key key : keys) {
                 var scan = new SiteScanner(pages, 1)
@@ -155,6 +165,59 @@ class RecordScanIT {
             }
         }
         assertThat(exportLines("--key-prefix=session-")).isEmpty();
+    }
+
+    @Test
+    void loadsListOfCbexportInSharesAndThenDeletes() throws IOException {
+        String list = Files.writeString(directory.resolve("bucket.json"), """
+                [
+                {"id":"moved","scope":"fleet","collection":"trucks","axles":3},
+                {"dock":1.10,"collection":"_default","id":"moved","scope":"_default"}
+                ]
+                """).toString();
+        String deletes =
+                Files.writeString(directory.resolve("deletes.jsonl"), """
+                {"key":"moved","deleted":true}
+                {"key":"moved-never","collection":"fleet.trucks","deleted":true}
+                """).toString();
+
+        for (String share : List.of("--share=1/2", "--share=2/2")) {
+            assertThat(CLUSTER.runTwinsite(
+                                    "load",
+                                    list,
+                                    "--added-key-field=id",
+                                    "--scope-field=scope",
+                                    "--collection-field=collection",
+                                    share)
+                            .assertSuccess()
+                            .stdout())
+                    .doesNotContain("Skipped");
+        }
+        CLUSTER.assertDocument("east", "moved", "{\"dock\":1.10}");
+        assertThat(CLUSTER.runTwinsite("load", deletes, "--overwrite")
+                        .assertSuccess()
+                        .stdout())
+                .contains("Applied 2 deletes");
+
+        assertThat(exportLines().stream().filter(line -> line.contains("\"key\":\"moved")))
+                .containsExactly("{\"collection\":\"fleet.trucks\",\"key\":\"moved\",\"body\":{\"axles\":3}}");
+    }
+
+    @Test
+    void sendsNeitherRecordsNorDictionariesToRoleWithoutReadAccess() {
+        var user = CLUSTER.getLocalCluster().getCredentials().getUser(Role.MONITOR);
+        URI url = CLUSTER.getClusterFile().sites().getFirst().nodes().getFirst().httpUrl();
+        var request = ApiRequest.post(ApiPaths.PARTITION_RECORDS, "0")
+                .setBody(RecordQuery.ofAllDocuments(false).toBytes());
+
+        try (var monitor = new ApiClient(List.of(url), user.username(), user.password(), null)) {
+            assertThat(monitor.sendRequest(request).statusCode()).isEqualTo(403);
+        }
+        assertThat(CLUSTER.getClient("east").sendRequest(request).statusCode()).isEqualTo(200);
+        assertThat(CLUSTER.getClient("east")
+                        .sendRequest(request.setBody(new byte[] {1, 0, 9}))
+                        .statusCode())
+                .isEqualTo(400);
     }
 
     @Test
@@ -175,10 +238,14 @@ class RecordScanIT {
 
     private static String formatShipment(int index) {
         String note = new SplittableRandom(index)
-                .ints(120, 0, 8)
+                .ints(index == 0 ? LARGE_WORD_COUNT : 120, 0, 8)
                 .mapToObj(List.of("fragile", "frozen", "pallet", "dock", "route", "express", "customs", "return")::get)
                 .collect(Collectors.joining(" "));
         return "{\"key\":\"shipment-%d\",\"body\":{\"note\":\"%s\"}}".formatted(index, note);
+    }
+
+    private static long countDocuments() {
+        return CLUSTER.getStatus().sites().getFirst().documentCount();
     }
 
     private static SitePages connectToSite() {

@@ -19,16 +19,22 @@ final class FramingItems {
         return isDurability(firstByte) && framingBytes == getItemBytes(firstByte);
     }
 
+    static boolean isOnlyFence(byte firstByte, int framingBytes) {
+        return firstByte == KvFrame.FENCE_ITEM && framingBytes == getItemBytes(firstByte);
+    }
+
     /** Returns whether {@code framing} asks to preserve the expiry, or throws {@link RefusedException}. */
-    static boolean parsePreservesExpiry(byte[] framing, boolean mayPreserve) {
+    static boolean parsePreservesExpiry(byte[] framing, boolean mayPreserve, boolean mayFence) {
         boolean preservesExpiry = false;
         for (int offset = 0; offset < framing.length; offset += getItemBytes(framing[offset])) {
             byte item = framing[offset];
-            if (!((mayPreserve && (item == PRESERVE_EXPIRY || item == KvFrame.FENCE_ITEM)) || isDurability(item))
+            if (!((mayPreserve && item == PRESERVE_EXPIRY)
+                            || (mayFence && item == KvFrame.FENCE_ITEM)
+                            || isDurability(item))
                     || offset + getItemBytes(item) > framing.length) {
                 throw new RefusedException(
                         KvStatus.NOT_SUPPORTED,
-                        "framing may hold only a durability requirement, and preserveExpiry or a fence for a write of a body: first_byte=0x%02x, framing_bytes=%d"
+                        "framing may hold only a durability requirement, preserveExpiry for a write of a body, and a fence for that or a remove: first_byte=0x%02x, framing_bytes=%d"
                                 .formatted(item, framing.length));
             }
             preservesExpiry |= item == PRESERVE_EXPIRY;

@@ -41,7 +41,10 @@ final class RequestDecoder {
             requirePermission(principal, permission);
         }
         validateDatatype(frame);
-        boolean preservesExpiry = FramingItems.parsePreservesExpiry(frame.framing(), writesBody(frame.opcode()));
+        boolean preservesExpiry = FramingItems.parsePreservesExpiry(
+                frame.framing(),
+                writesBody(frame.opcode()),
+                writesBody(frame.opcode()) || frame.opcode() == KvOpcode.REMOVE);
         Key key = keyDecoder.decodeKey(frame.key());
         if (frame.opcode() == KvOpcode.LOOKUP_IN) {
             var lookup = PathLookup.decodeLookup(frame);

@@ -66,9 +66,16 @@ final class SmallWriteDecoder {
         int framingIndex = input.readerIndex() + KvHeader.SIZE_BYTES;
         int extrasIndex = framingIndex + header.framingLength();
         int keyIndex = extrasIndex + header.extrasLength();
-        if (!input.isReadable(frameBytes)
-                || (extrasIndex > framingIndex
-                        && !FramingItems.isOnlyDurability(input.getByte(framingIndex), header.framingLength()))) {
+        if (!input.isReadable(frameBytes)) {
+            return false;
+        }
+        boolean hasFraming = extrasIndex > framingIndex;
+        boolean hasFence = hasFraming
+                && !isImport
+                && FramingItems.isOnlyFence(input.getByte(framingIndex), header.framingLength());
+        if (hasFraming
+                && !hasFence
+                && !FramingItems.isOnlyDurability(input.getByte(framingIndex), header.framingLength())) {
             return false;
         }
         Key key = readKey(input, keyIndex, header.keyLength(), header.partitionOrStatus());
@@ -94,6 +101,9 @@ final class SmallWriteDecoder {
             write.setImport(condition, attributeName, !principal.hasPermission(Permission.WRITE), jsonBytes);
         } else {
             write.setPut(condition, input.getInt(extrasIndex), valueBytes);
+            if (hasFence) {
+                write.setFence(input.getLong(framingIndex + 1));
+            }
             write.setExpiry(
                     KvExpiry.decodeExpiry(input.getInt(extrasIndex + Integer.BYTES), /* isPreserving= */ false));
         }

@@ -38,6 +38,7 @@ final class RecordPageEncoder implements PageEncoder {
     private static final int MAX_STEP_WORK = 4096;
     private static final int WORK_PER_READ = 10;
     private static final int MAX_STEP_BYTES = 256 << 10;
+    private static final int PAGE_BUFFER_BYTES = PageScanner.TARGET_PAGE_BYTES + MAX_STEP_BYTES;
 
     private final int partition;
     private final @Nullable KeyPrefix keyPrefix;
@@ -45,6 +46,7 @@ final class RecordPageEncoder implements PageEncoder {
     private final Set<Long> clientDictionaryIds;
     private final ByteWriter entries = new ByteWriter();
     private final List<byte[]> dictionaries = new ArrayList<>();
+    private final List<BodyDictionary> currentDictionaries = new ArrayList<>();
     private final BitSet unchangedIndexes = new BitSet();
     private final List<Optional<Key>> lostDocuments = new ArrayList<>();
     private List<LostRecord> stepLostRecords = List.of();
@@ -74,6 +76,10 @@ final class RecordPageEncoder implements PageEncoder {
     @Override
     public boolean finishStep(long nextPosition) {
         finishedBytes = entries.getSize();
+        // A page that has filled one step is likely to fill all, so it grows once, and not on the shard's thread.
+        if (finishedBytes > MAX_STEP_BYTES / 4 && entries.getBuffer().length < PAGE_BUFFER_BYTES) {
+            var _ = entries.replaceBuffer(new byte[PAGE_BUFFER_BYTES]);
+        }
         PageEncoder.selectLostKeys(stepLostRecords, keyPrefix).forEach(lostDocuments::add);
         return finishedBytes + dictionaryBytes < PageScanner.TARGET_PAGE_BYTES && nextPosition < query.endPosition();
     }
@@ -105,7 +111,6 @@ final class RecordPageEncoder implements PageEncoder {
         private final MetadataView writtenMetadata = new MetadataView();
         private int work;
         private long readBytes;
-        private @Nullable BodyDictionary lastDictionary;
 
         Step(Partition replica) {
             this.replica = replica;
@@ -180,18 +185,29 @@ final class RecordPageEncoder implements PageEncoder {
 
         private void prepareBody(ContentView content) {
             if (!BodyDecompressor.usesDictionary(content.getEncoding())
-                    || (lastDictionary != null
-                            && lastDictionary.getId() == BodyDecompressor.readDictionaryId(content))) {
+                    || isDictionaryCurrent(BodyDecompressor.readDictionaryId(content))) {
                 return;
             }
-            lastDictionary = replica.getQueries().getBodyDecoder().prepareForClient(content);
-            if (lastDictionary == null) {
+            BodyDictionary dictionary = replica.getQueries().getBodyDecoder().prepareForClient(content);
+            if (dictionary == null) {
                 readBytes += content.getBodyBytes();
-            } else if (clientDictionaryIds.add(lastDictionary.getId())) {
-                dictionaries.add(lastDictionary.getBytes());
-                dictionaryBytes += lastDictionary.getBytes().length;
-                readBytes += lastDictionary.getBytes().length;
+                return;
             }
+            currentDictionaries.add(dictionary);
+            if (clientDictionaryIds.add(dictionary.getId())) {
+                dictionaries.add(dictionary.getBytes());
+                dictionaryBytes += dictionary.getBytes().length;
+                readBytes += dictionary.getBytes().length;
+            }
+        }
+
+        private boolean isDictionaryCurrent(long id) {
+            for (int index = 0; index < currentDictionaries.size(); index++) {
+                if (currentDictionaries.get(index).getId() == id) {
+                    return true;
+                }
+            }
+            return false;
         }
     }
 }

@@ -79,7 +79,8 @@ final class RecordDigester implements AutoCloseable {
         int bucket = (int) (ScanOrder.getPosition(record) >>> bucketShift);
         storedDigests[bucket] += hashBody(headHash, content);
         if (decoding != null) {
-            decodeBody(content, decoding);
+            decoding.decompressor()
+                    .decodeBody(content, id -> findTables(decoding.dictionaries(), id), decoding.buffer());
             decoding.digests()[bucket] += hashBody(headHash, content);
         }
         keyCount++;
@@ -98,13 +99,6 @@ final class RecordDigester implements AutoCloseable {
                 .putInt(content.getEncoding())
                 .putBytes(content.getBodyBuffer(), content.getBodyOffset(), content.getBodyBytes())
                 .getAsLong();
-    }
-
-    private static void decodeBody(ContentView content, Decoding decoding) {
-        if (BodyDecompressor.isCompressed(content.getEncoding())) {
-            ZstdDictDecompress tables = findTables(decoding.dictionaries(), BodyDecompressor.readDictionaryId(content));
-            decoding.decompressor().decompressBody(content, tables, decoding.buffer());
-        }
     }
 
     private static ZstdDictDecompress findTables(List<BodyDictionary> dictionaries, long id) {

@@ -20,6 +20,7 @@ public final class SmallWrite {
     private int valueOffset;
     private int valueBytes;
     private int flags;
+    private long fence;
     private Expiry expiry = Expiry.NONE;
     private @Nullable String attributeName;
     private boolean isImportOnly;
@@ -48,6 +49,15 @@ public final class SmallWrite {
         setValue(newCondition, jsonBytes);
         attributeName = name;
         isImportOnly = importOnly;
+    }
+
+    /** Follows {@link #setPut}. See {@link Request.Write#fence}. */
+    public void setFence(long newFence) {
+        fence = newFence;
+    }
+
+    public long getFence() {
+        return fence;
     }
 
     public Condition getCondition() {
@@ -83,7 +93,9 @@ public final class SmallWrite {
     public Request.Write toRequest(Key key) {
         if (attributeName == null) {
             byte[] body = Arrays.copyOfRange(getValueBuffer(), valueOffset, valueOffset + valueBytes);
-            return new Request.Write(key, new Update.Put(flags, body), condition).withExpiry(expiry);
+            return new Request.Write(key, new Update.Put(flags, body), condition)
+                    .withExpiry(expiry)
+                    .withFence(fence);
         }
         var edit = AttributeEdit.ofUpsert(attributeName, new String(getValueBuffer(), valueOffset, valueBytes, UTF_8));
         return new Request.Write(key, new Update.Edit(List.of(edit), null, isImportOnly), condition);
@@ -96,6 +108,7 @@ public final class SmallWrite {
         }
         condition = newCondition;
         expiry = Expiry.NONE;
+        fence = Request.RenewFence.NO_FENCE;
         valueOffset = values.getSize() - length;
         valueBytes = length;
     }
