@@ -5,6 +5,8 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 source bin/java-home.bash
 source bin/build.bash
 
+# TWINSITE_LAUNCHER may name bin/twinsite of another build, for the servers.
+readonly SERVER_LAUNCHER=${TWINSITE_LAUNCHER:-bin/twinsite}
 readonly SERVER_CPUS=0-11 LINK_CPUS=12-13
 CLIENT_CPUS=14-$(($(nproc) - 1))
 TWINSITE_DIRECTORY=$(mktemp --directory)
@@ -30,11 +32,11 @@ run_bench() {
 # Starts an empty cluster; the arguments go to `twinsite up`.
 start_twinsite() {
   trap stop_twinsite EXIT
-  bin/twinsite up --detach --node-cpus "$SERVER_CPUS" --link-cpus "$LINK_CPUS" --heap 4GiB "$@" >/dev/null
+  "$SERVER_LAUNCHER" up --detach --node-cpus "$SERVER_CPUS" --link-cpus "$LINK_CPUS" --heap 4GiB "$@" >/dev/null
 }
 
 stop_twinsite() {
   trap - EXIT
-  bin/twinsite down >/dev/null
+  "$SERVER_LAUNCHER" down >/dev/null
   rm -rf "$TWINSITE_DIRECTORY"
 }

@@ -2,6 +2,7 @@
 # Measures the figures of journal/operation-costs.md on one empty cluster. Requires curl and jq.
 #
 #   operation-costs.sh documents                        single operations through KV, HTTP and the command line
+#   operation-costs.sh warm_kv                          reads, locks and path edits after a long warm-up
 #   operation-costs.sh large_bodies                     bodies of 100 KiB to 20 MiB
 #   operation-costs.sh bulk [COUNT [BODY_BYTES]]        load, verify, change feed, restart and rebuild
 #   operation-costs.sh replay [COUNT [BODY_BYTES]]      replay of COUNT buffered mutations with writes stopped
@@ -73,6 +74,12 @@ measure_documents() {
   time_command run_cli status
 }
 
+measure_warm_kv() {
+  local workloads=(kv_{get,lock_and_replace,path_edit}:1000:256:25600)
+  run_operations 10 "${workloads[@]}" >/dev/null
+  run_operations 5 "${workloads[@]}" kv_get:1000:1:100
+}
+
 measure_large_bodies() {
   warm_up_cluster
   run_operations 3 kv_get:{102400:8:80,$MIB:4:40,$MAX_BODY_BYTES:{1,16}:3} \
@@ -116,8 +123,8 @@ measure_conflicts() {
   time_command run_cli conflicts purge --until 0s --yes
 }
 
-if [[ ! ${1:-} =~ ^(documents|large_bodies|bulk|replay|conflicts)$ ]]; then
-  echo "usage: operation-costs.sh documents|large_bodies|bulk|replay|conflicts [COUNT [BODY_BYTES]]" >&2
+if [[ ! ${1:-} =~ ^(documents|warm_kv|large_bodies|bulk|replay|conflicts)$ ]]; then
+  echo "usage: operation-costs.sh documents|warm_kv|large_bodies|bulk|replay|conflicts [COUNT [BODY_BYTES]]" >&2
   exit 2
 fi
 build_benchmarks

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from load_client import AGING_WRITES_PER_DOCUMENT, preload_documents
-from local_steps import SATURATION_RATE, Step, format_result, run_step
+from local_steps import SATURATION_RATE, Step, format_result, parse_rate, run_step
 from production_profile import (
     PRODUCTION_RATE,
     check_free_space,
@@ -42,8 +42,9 @@ def parse_options() -> Namespace:
         nargs="*",
         metavar="STEP",
         default=[SATURATION_RATE],
-        type=lambda text: text if text == SATURATION_RATE else int(text),
-        help=f"writes per second of both sites together, or `{SATURATION_RATE}` for saturation",
+        type=parse_rate,
+        help=f"writes per second of both sites together, `{SATURATION_RATE}` for saturation, "
+        f"or `{SATURATION_RATE}:N` for N writes in flight per site",
     )
     parser.add_argument("--launcher", type=parse_path, default=DEFAULT_LAUNCHER, help="bin/twinsite of the servers")
     parser.add_argument("--client-launcher", type=parse_path, default=DEFAULT_LAUNCHER, help="runs bench")

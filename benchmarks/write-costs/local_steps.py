@@ -46,6 +46,16 @@ class Step:
     bench_options: list[str] = field(default_factory=list)
 
 
+def parse_rate(text: str) -> int | str:
+    return text if re.fullmatch(rf"{SATURATION_RATE}(:[1-9]\d*)?", text) else int(text)
+
+
+def format_load_option(rate: int | str, default_concurrency: int) -> str:
+    if isinstance(rate, int):
+        return f"--rate={rate // 2}"
+    return f"--concurrency={rate.partition(':')[2] or default_concurrency}"
+
+
 def find_pids(directory: Path) -> dict[Node, int]:
     nodes = read_cluster(directory).nodes
     return {node: json.loads((directory / "run" / f"{node.name}.json").read_text())["pid"] for node in nodes}
@@ -118,7 +128,7 @@ def run_step(
         *create_bench_command(options, directory),
         *("--skip-preload", f"--start-at={datetime.fromtimestamp(start_time, UTC):%FT%TZ}", f"--zipf={options.zipf}"),
         *(f"--warmup={step.warmup_seconds}s", f"--duration={step.duration_seconds}s", f"--mix={step.mix}"),
-        f"--concurrency={options.concurrency}" if step.rate == SATURATION_RATE else f"--rate={int(step.rate) // 2}",
+        format_load_option(step.rate, options.concurrency),
         *(f"--import-delay={options.import_delay}", f"--history-directory={directory}", *step.bench_options),
     ]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as bench:

@@ -25,7 +25,8 @@ import java.util.stream.IntStream;
 
 /**
  * Times closed loops of one operation at east, and prints one line for each. Meanwhile a second client, the probe,
- * sends small writes at a fixed rate; their latency shows whether the operation stalls other clients.
+ * sends small writes at a fixed rate; their latency shows whether the operation stalls other clients. The CPU time is that
+ * of all nodes, and includes the probe's writes.
  */
 public final class OperationBenchmark {
     private static final int PROBE_INTERVAL_MILLIS = 2;
@@ -37,6 +38,7 @@ public final class OperationBenchmark {
     private final KvClient probeClient;
     private final Operations operations;
     private final Duration duration;
+    private final List<ProcessHandle> nodeProcesses;
 
     private record Workload(Operations.Type type, int bodyBytes, int clientCount, int keyCount) {
         static Workload parse(String text) {
@@ -49,7 +51,12 @@ public final class OperationBenchmark {
         }
     }
 
-    private OperationBenchmark(ClusterFile cluster, Duration duration) {
+    private OperationBenchmark(Path clusterFile, Duration duration) {
+        var cluster = ClusterFile.read(clusterFile);
+        String directoryPrefix = clusterFile.toAbsolutePath().getParent() + "/";
+        this.nodeProcesses = ProcessHandle.allProcesses()
+                .filter(process -> isNodeProcess(process, directoryPrefix))
+                .toList();
         this.probeClient = KvClient.connect(eventLoops.next(), cluster, Site.EAST.getName());
         this.operations = new Operations(KvClient.connect(eventLoops.next(), cluster, Site.EAST.getName()), cluster);
         this.duration = duration;
@@ -57,8 +64,7 @@ public final class OperationBenchmark {
 
     /** Arguments: cluster.json, the seconds per workload, and workloads as OPERATION:BODY_BYTES:CLIENTS:KEYS. */
     public static void main(String[] arguments) {
-        var benchmark = new OperationBenchmark(
-                ClusterFile.read(Path.of(arguments[0])), Duration.ofSeconds(Long.parseLong(arguments[1])));
+        var benchmark = new OperationBenchmark(Path.of(arguments[0]), Duration.ofSeconds(Long.parseLong(arguments[1])));
         for (String workload : List.of(arguments).subList(2, arguments.length)) {
             System.out.println(workload + " " + benchmark.runWorkload(Workload.parse(workload)));
         }
@@ -75,6 +81,7 @@ public final class OperationBenchmark {
         LockSupport.parkNanos(DELAY_AFTER_PRELOAD.toNanos());
 
         var latencies = new LatencyRecorder();
+        long startCpuNanos = sumNodeCpuNanos();
         long startNanos = System.nanoTime();
         LatencyRecorder probeLatencies = probeDuring(() -> runClients(workload.clientCount(), clientIndex -> {
             long index = clientIndex;
@@ -84,11 +91,24 @@ public final class OperationBenchmark {
                 latencies.recordResponse(sendNanos, operations.executeOperation(workload.type(), key, body));
             }
         }));
-        return "operations_per_second=%.1f %s probe: %s"
+        return "operations_per_second=%.1f cpu_us=%.0f %s probe: %s"
                 .formatted(
                         latencies.computeSuccessRate(System.nanoTime() - startNanos),
+                        (double) (sumNodeCpuNanos() - startCpuNanos) / 1e3 / (double) latencies.getSuccessCount(),
                         latencies.formatSummary(),
                         probeLatencies.formatSummary());
+    }
+
+    private static boolean isNodeProcess(ProcessHandle process, String directoryPrefix) {
+        String commandLine = process.info().commandLine().orElse("");
+        return commandLine.contains("ServerMain --config " + directoryPrefix);
+    }
+
+    private long sumNodeCpuNanos() {
+        return nodeProcesses.stream()
+                .mapToLong(process ->
+                        process.info().totalCpuDuration().orElseThrow().toNanos())
+                .sum();
     }
 
     private LatencyRecorder probeDuring(Runnable action) {

@@ -8,6 +8,7 @@ import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvStatus;
+import io.twinsite.protocol.kv.PathSpec;
 import io.twinsite.tools.kv.KvClient;
 import io.twinsite.tools.kv.KvRequest;
 import java.net.URI;
@@ -18,18 +19,22 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 
 /** Blocking operations on single documents. HTTP requests all go to the first node. Thread-safe. */
 final class Operations {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private static final int LOCK_SECONDS = 30;
+    private static final List<PathSpec> PATH_EDIT =
+            List.of(new PathSpec(PathSpec.UPSERT, 0, "dock", "7".getBytes(UTF_8)));
 
     enum Type {
         KV_GET,
         KV_UPSERT,
         KV_GET_AND_REPLACE,
         KV_LOCK_AND_REPLACE,
+        KV_PATH_EDIT,
         HTTP_GET,
         HTTP_GET_METADATA,
         HTTP_PUT
@@ -56,6 +61,7 @@ final class Operations {
             case KV_UPSERT -> isSuccess(sendKvRequest(KvRequest.ofUpsert(key, body)));
             case KV_GET_AND_REPLACE -> replaceAfterRead(KvRequest.ofGet(key), body);
             case KV_LOCK_AND_REPLACE -> replaceAfterRead(KvRequest.ofLock(key, LOCK_SECONDS), body);
+            case KV_PATH_EDIT -> isSuccess(sendKvRequest(KvRequest.ofMutateIn(key, PATH_EDIT, 0)));
             case HTTP_GET -> sendHttpRequest("GET", ApiPaths.DOCUMENT, keyText, BodyPublishers.noBody());
             case HTTP_GET_METADATA -> sendHttpRequest("GET", ApiPaths.METADATA, keyText, BodyPublishers.noBody());
             case HTTP_PUT -> sendHttpRequest("PUT", ApiPaths.DOCUMENT, keyText, BodyPublishers.ofByteArray(body));
