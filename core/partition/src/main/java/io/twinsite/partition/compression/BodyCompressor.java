@@ -17,12 +17,16 @@ public final class BodyCompressor implements AutoCloseable {
     static final int ZSTD_LEVEL = 1;
 
     private static final int MIN_MATCH_BYTES = 6;
+
+    /** The default's tables of up to 128 KiB miss the processor's cache, and save 1% of a small body's bytes. */
+    private static final int HASH_LOG = 12;
+
     private static final int MIN_BODY_BYTES = 64;
 
     /** Larger bodies take {@link BlockCompression}, so that none occupies the shard's thread for long. */
     static final int MAX_BODY_BYTES = 128 << 10;
 
-    private final ZstdCompressCtx compressContext = createCompressContext();
+    private final ZstdCompressCtx compressContext = createCompressContext().setHashLog(HASH_LOG);
     private final ZstdCompressCtx blockContext = createCompressContext();
     private final BodyDecompressor decompressor = new BodyDecompressor();
     private final ByteWriter output = new ByteWriter(2 * Long.BYTES + (int) Zstd.compressBound(MAX_BODY_BYTES));
