@@ -45,8 +45,8 @@ final class MemoryMapping implements SegmentMapping {
     }
 
     @Override
-    public boolean isLoaded() {
-        return isResident(0, data.byteSize()) && file.isReadable(0, data.byteSize());
+    public boolean isLoaded(long fromOffset, long toOffset) {
+        return isResident(fromOffset, toOffset) && file.isReadable(fromOffset, toOffset);
     }
 
     @Override

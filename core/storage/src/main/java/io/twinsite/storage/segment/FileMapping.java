@@ -49,11 +49,6 @@ record FileMapping(FileChannel channel, Arena arena, MemorySegment data, MemoryS
     }
 
     @Override
-    public boolean isLoaded() {
-        return data.isLoaded();
-    }
-
-    @Override
     public void requestRange(long fromOffset, long toOffset) {
         long startOffset = fromOffset - fromOffset % PageResidency.PAGE_BYTES;
         if (startOffset < toOffset) {

@@ -16,11 +16,6 @@ final class MissingFileMapping implements SegmentMapping {
     }
 
     @Override
-    public boolean isLoaded() {
-        return true;
-    }
-
-    @Override
     public void loadRange(long fromOffset, long toOffset, ByteBuffer scratch) {}
 
     @Override

@@ -329,9 +329,13 @@ public sealed class Segment permits LogSegment {
     /** Brings up to {@code byteCount} bytes of the file into the page cache with sequential reads. */
     public void loadPrefix(long byteCount, ByteBuffer scratch, DiskWork work) {
         SegmentMapping current = mapping;
-        long endOffset = current == null || current.isLoaded() ? 0 : Math.min(byteCount, fileBytes);
-        for (long offset = 0; offset < endOffset; offset += scratch.capacity()) {
+        long endOffset = Math.min(byteCount, fileBytes);
+        for (long offset = 0; current != null && offset < endOffset; offset += scratch.capacity()) {
             long length = Math.min(scratch.capacity(), endOffset - offset);
+            // The unused end of a log file is not cached, so a test of the whole file would fail.
+            if (current.isLoaded(offset, offset + length)) {
+                continue;
+            }
             long startNanos = scheduler.getClock().getNanos();
             if (!tryLoadRange(offset, offset + length, scratch)) {
                 return;

@@ -18,8 +18,10 @@ public interface SegmentMapping extends Closeable {
     /** Announces a read of {@link #getData}, so that a simulated mapping can detect a page fault. */
     default void recordAccess(long fromOffset, long toOffset) {}
 
-    /** Asks the kernel whether every page is cached. */
-    boolean isLoaded();
+    /** Returns whether {@link #loadRange} would neither read the disk nor fail. */
+    default boolean isLoaded(long fromOffset, long toOffset) {
+        return isResident(fromOffset, toOffset);
+    }
 
     /** Starts to read the range into memory, and does not wait. */
     default void requestRange(long fromOffset, long toOffset) {}
