@@ -22,6 +22,10 @@ final class GroupLog {
 
     private long lastIndex;
     private long lastTerm;
+
+    /** The entries from here to {@link #lastIndex} have {@link #lastTerm}. Earlier ones may have it too. */
+    private long lastTermIndex;
+
     private long durableIndex;
     private long recoveredIndex;
     private long lostIndex;
@@ -41,6 +45,7 @@ final class GroupLog {
         baseIndex = store.getFirstIndex(groupId) - 1;
         lastIndex = store.getLastIndex(groupId);
         lastTerm = store.getTerm(groupId, lastIndex);
+        lastTermIndex = lastIndex;
         durableIndex = lastIndex;
         recoveredIndex = lastIndex;
         lostIndex = store.getLastLostIndex(groupId);
@@ -179,6 +184,9 @@ final class GroupLog {
         }
         cache[getSlot(index, cache.length)] = entry;
         shard.cacheBytes.acquire(getChargedBytes(entry));
+        if (index <= lastIndex || entry.term() != lastTerm) {
+            lastTermIndex = index;
+        }
         lastIndex = index;
         lastTerm = entry.term();
         hasUnwatchedEntries = true;
@@ -231,6 +239,7 @@ final class GroupLog {
         baseIndex = base.index();
         lastIndex = baseIndex;
         lastTerm = base.term();
+        lastTermIndex = baseIndex;
         durableIndex = baseIndex;
         evictedIndex = baseIndex;
         store.resetLog(groupId, baseIndex, lastTerm);
@@ -238,7 +247,7 @@ final class GroupLog {
     }
 
     private long getTerm(long index) {
-        if (index == lastIndex) {
+        if (index >= Math.max(lastTermIndex, baseIndex) && index <= lastIndex) {
             return lastTerm;
         }
         return isCached(index) ? getCachedEntry(index).term() : store.getTerm(groupId, index);

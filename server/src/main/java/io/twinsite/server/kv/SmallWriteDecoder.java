@@ -49,7 +49,7 @@ final class SmallWriteDecoder {
         var header = KvHeader.peekFrom(input);
         int opcode = header.opcode();
         if (opcode == KvOpcode.GET) {
-            return tryConsumeGet(input, header, principal);
+            return tryConsumeGet(input, principal);
         }
         boolean isImport = opcode == KvOpcode.MUTATE_IN;
         Condition conditionWithoutCas = isImport ? Condition.EXISTS : RequestDecoder.findPutCondition(opcode);
@@ -126,7 +126,9 @@ final class SmallWriteDecoder {
         return key.getPartition(partitionCount) == partition ? key : null;
     }
 
-    private boolean tryConsumeGet(ByteBuf input, KvHeader header, Principal principal) {
+    private boolean tryConsumeGet(ByteBuf input, Principal principal) {
+        // A header that is passed to a method that is not inlined would be allocated, for writes too.
+        var header = KvHeader.peekFrom(input);
         int frameBytes = KvHeader.SIZE_BYTES + header.keyLength();
         if (header.magic() != KvMagic.REQUEST
                 || header.getBodyLength() != header.keyLength()

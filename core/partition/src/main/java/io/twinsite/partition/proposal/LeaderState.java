@@ -55,7 +55,6 @@ public final class LeaderState {
     private final PartitionHeader header = new PartitionHeader();
     private final PartitionHeader proposedHeader = new PartitionHeader();
     private final ArrayDeque<PendingEntry> proposedEntries = new ArrayDeque<>();
-    private final ByteWriter headerWriter = new ByteWriter();
     private final Runnable proposeAction = this::proposeOpenEntry;
     private final Runnable deferredProposeAction = this::proposeDeferredEntry;
     private @Nullable PendingEntry openEntry;
@@ -510,6 +509,7 @@ public final class LeaderState {
             return;
         }
         openEntry = null;
+        ByteWriter headerWriter = context.getEntryViews().headerWriter();
         headerWriter.clear();
         EntryCodec.writeHeader(proposedHeader, header, headerWriter);
         var effects = entry.getEffects();

@@ -25,6 +25,7 @@ final class PendingDocuments {
     private long firstNumber = NOT_FOUND + 1;
     private long nextNumber = firstNumber;
     private DocumentEffect viewedEffect = DocumentEffect.REMOVAL;
+    private boolean isRecordViewed;
 
     private static final class Ring {
         final int mask;
@@ -81,7 +82,10 @@ final class PendingDocuments {
     /** Forgets the oldest {@code effectCount} effects. */
     void removeEffects(int effectCount) {
         firstNumber += effectCount;
-        record.clear();
+        if (isRecordViewed) {
+            isRecordViewed = false;
+            record.clear();
+        }
         if (firstNumber == nextNumber && ring.mask >= MAX_IDLE_CAPACITY) {
             ring = new Ring(MIN_CAPACITY);
         }
@@ -138,6 +142,7 @@ final class PendingDocuments {
 
     private RecordView viewEffect(long number) {
         int slot = ring.getSlot(number);
+        isRecordViewed = true;
         viewedEffect = ring.entries[slot].viewEffect(ring.offsets[slot], record);
         return record;
     }

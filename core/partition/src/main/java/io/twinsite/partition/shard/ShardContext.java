@@ -47,6 +47,7 @@ public final class ShardContext {
     private final BacklogBudget backlogBudget;
     private final StoreCounters counters = new StoreCounters();
     private final LatencyHistogram drainTimes = new LatencyHistogram();
+    private final EntryViews entryViews = new EntryViews();
     private final SweepRate sweepRate = new SweepRate();
     private final ShardScheduler scheduler;
     private final EntryBuffers entryBuffers;
@@ -136,6 +137,10 @@ public final class ShardContext {
 
     public EntryBuffers getEntryBuffers() {
         return entryBuffers;
+    }
+
+    public EntryViews getEntryViews() {
+        return entryViews;
     }
 
     public void notifyMutationsCommitted(int partition) {

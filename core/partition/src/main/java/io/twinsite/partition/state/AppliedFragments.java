@@ -21,7 +21,7 @@ public final class AppliedFragments {
     }
 
     public boolean hasIncompleteEntry() {
-        return fragments.hasIncompleteEntry();
+        return entryBytes > 0 && fragments.hasIncompleteEntry();
     }
 
     /** Returns the size that the incomplete entry will have. */
@@ -70,6 +70,10 @@ public final class AppliedFragments {
 
     /** Discards the incomplete entry, as the start of any other does. */
     public void clear() {
+        if (entryBytes == 0) {
+            return;
+        }
+        entryBytes = 0;
         fragments.clear();
         budget.releaseBytes(reservedBytes);
         reservedBytes = 0;

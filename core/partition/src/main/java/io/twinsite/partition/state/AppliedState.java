@@ -8,6 +8,7 @@ import io.twinsite.partition.compression.BodyDecoder;
 import io.twinsite.partition.feed.ChangeFeed;
 import io.twinsite.partition.feed.FeedEpochs;
 import io.twinsite.partition.loss.LostDocuments;
+import io.twinsite.partition.shard.EntryViews;
 import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.PartitionStorage;
@@ -37,8 +38,7 @@ public final class AppliedState {
     private final FeedEpochs changeEpochs = new FeedEpochs();
     private final FeedEpochs conflictEpochs = new FeedEpochs();
     private final ReplicaClock clock;
-    private final ByteReader entryReader = new ByteReader(new byte[0]);
-    private final EffectReader effectReader = new EffectReader(entryReader);
+    private final EffectReader effectReader;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
     private int cacheLoadSink;
@@ -48,15 +48,6 @@ public final class AppliedState {
 
     /** The backlog held the mutations up to here when the header was loaded, even those of an interrupted entry. */
     private long loadedSequence;
-
-    /** The index of the current entry if it is the log's payload, and otherwise 0. */
-    private long payloadIndex;
-
-    // The current entry's latest write, which is stored late so that a drain stores only the last of a key's writes,
-    // and
-    // the record that is being read. Both are empty between entries.
-    private RecordView unstoredRecord = new RecordView();
-    private RecordView currentRecord = new RecordView();
 
     public AppliedState(int partition, ShardContext context) {
         this.partition = partition;
@@ -72,6 +63,7 @@ public final class AppliedState {
         this.bodyDecoder =
                 new BodyDecoder(context.getDictionaries(), context.getCompressor(), getTable(Table.DICTIONARIES));
         this.clock = new ReplicaClock(context, header);
+        this.effectReader = new EffectReader(context.getEntryViews().reader());
         reloadHeader();
         clock.resetReading(storage.getAppliedIndex());
         context.getBacklogBudget().trackLog(partition, storage.getMutationLog());
@@ -82,7 +74,6 @@ public final class AppliedState {
     public void reloadHeader() {
         fragments.clear();
         loadedSequence = storage.getMutationLog().getLastSequence();
-        unstoredRecord.clear();
         byte[] encodedHeader = storage.getHeader();
         header.copyFrom(new PartitionHeader());
         var reader =
@@ -102,15 +93,15 @@ public final class AppliedState {
      * @param isLogPayload whether the log holds these bytes at {@code index}: they were neither joined nor converted
      */
     public void applyEntry(long index, byte[] buffer, int length, boolean isLogPayload) {
-        payloadIndex = isLogPayload ? index : 0;
+        EntryViews views = context.getEntryViews();
         long oldTrimmedSequence = header.getValue(HeaderField.TRIMMED_SEQUENCE);
         long oldEpochId = header.getValue(HeaderField.FEED_EPOCH_ID);
         long oldChangeSequence = header.getValue(HeaderField.CHANGE_SEQUENCE);
         long oldConflictSequence = header.getValue(HeaderField.CONFLICTS_LOST);
         loadCacheLines(buffer, Math.min(length, MAX_PREFETCHED_BYTES));
-        EntryCodec.readHeader(entryReader.wrap(buffer, 0, length), header);
+        EntryCodec.readHeader(views.reader().wrap(buffer, 0, length), header);
         try {
-            applyEffects(effectReader);
+            applyEffects(views, isLogPayload ? index : 0);
             if (header.getValue(HeaderField.TRIMMED_SEQUENCE) != oldTrimmedSequence) {
                 storage.getMutationLog().trimThrough(header.getValue(HeaderField.TRIMMED_SEQUENCE));
             }
@@ -118,6 +109,11 @@ public final class AppliedState {
             // The damaged replica still reports and flushes its header, which must match its applied index.
             EntryCodec.revertHeader(buffer, header);
             throw damage;
+        } finally {
+            // Storing a reference costs a write barrier, so the views keep a short entry.
+            if (length > MAX_PREFETCHED_BYTES) {
+                views.clear();
+            }
         }
         long epochId = header.getValue(HeaderField.FEED_EPOCH_ID);
         if (epochId != oldEpochId) {
@@ -229,79 +225,69 @@ public final class AppliedState {
         cacheLoadSink = sum;
     }
 
-    private void applyEffects(EffectReader reader) {
-        while (reader.hasNext()) {
-            var effect = reader.readNext(currentRecord);
+    // A record is stored only after the next one is read, so that a drain stores only the last of a key's writes.
+    private void applyEffects(EntryViews views, long payloadIndex) {
+        RecordView record = views.firstRecord();
+        RecordView unstoredRecord = views.secondRecord();
+        boolean hasUnstoredRecord = false;
+        boolean isUnstoredWrite = false;
+        while (effectReader.hasNext()) {
+            var effect = effectReader.readNext(record);
             if (effect == null) {
-                applyEffect(reader.getEffect());
-            } else if (effect.isWrite()) {
-                applyWrite(effect, reader);
-            } else {
-                applyMetadataEffect(effect, currentRecord);
+                applyEffect(effectReader.takeEffect());
+                continue;
             }
+            if (hasUnstoredRecord && !(effect.isWrite() && isUnstoredWrite && unstoredRecord.hasSameKey(record))) {
+                storeRecord(unstoredRecord, payloadIndex);
+            }
+            hasUnstoredRecord = applyDocumentEffect(effect, record, effectReader);
+            isUnstoredWrite = effect.isWrite();
+            RecordView freeRecord = unstoredRecord;
+            unstoredRecord = record;
+            record = freeRecord;
         }
-        currentRecord.clear();
-        reader.clear();
-        flushUnstoredRecord();
+        if (hasUnstoredRecord) {
+            storeRecord(unstoredRecord, payloadIndex);
+        }
     }
 
-    private void applyWrite(DocumentEffect effect, EffectReader reader) {
-        var record = currentRecord;
-        if (!unstoredRecord.isEmpty() && !unstoredRecord.hasSameKey(record)) {
-            flushUnstoredRecord();
+    /** Returns whether the caller must store {@code record}. */
+    private boolean applyDocumentEffect(DocumentEffect effect, RecordView record, EffectReader reader) {
+        if (effect == DocumentEffect.REMOVAL) {
+            storage.getDocuments().removeDocument(record.getKey());
+            changeFeed.recordRemoval(record.getChangeSequence());
+            return false;
         }
-        currentRecord = unstoredRecord;
-        unstoredRecord = record;
-        changeFeed.recordWrite(record);
+        if (effect == DocumentEffect.CONTENT_LOSS) {
+            storage.putLostDocument(record.getKey(), record.decodeMetadata());
+            return false;
+        }
+        if (effect.isWrite()) {
+            changeFeed.recordWrite(record);
+        } else if (effect == DocumentEffect.IMPORT) {
+            changeFeed.recordChange(record, Change.Kind.IMPORT);
+        }
         if (effect == DocumentEffect.LOCAL_WRITE && reader.getSequence() > loadedSequence) {
             storage.getMutationLog().appendWrite(reader.getSequence(), record, reader.getCreatedMillis());
         }
-    }
-
-    private void applyMetadataEffect(DocumentEffect effect, RecordView record) {
-        flushUnstoredRecord();
-        switch (effect) {
-            case REMOVAL -> {
-                storage.getDocuments().removeDocument(record.getKey());
-                changeFeed.recordRemoval(record.getChangeSequence());
-            }
-            case CONTENT_LOSS -> storage.putLostDocument(record.getKey(), record.decodeMetadata());
-            default -> {
-                storeRecord(record);
-                if (effect == DocumentEffect.IMPORT) {
-                    changeFeed.recordChange(record, Change.Kind.IMPORT);
-                }
-            }
-        }
+        return true;
     }
 
     private void applyEffect(Effect effect) {
         switch (effect) {
             case Effect.AppendMutation(var mutation) -> {
-                flushUnstoredRecord();
                 if (mutation.sequence() > loadedSequence) {
                     storage.getMutationLog().appendMutation(mutation);
                 }
             }
-            case Effect.ReplaceMutation(var mutation) -> {
-                flushUnstoredRecord();
+            case Effect.ReplaceMutation(var mutation) ->
                 storage.getMutationLog().replaceMutation(mutation);
-            }
             case Effect.SetRecord set -> setRecord(set);
         }
     }
 
-    private void flushUnstoredRecord() {
-        if (!unstoredRecord.isEmpty()) {
-            try {
-                storeRecord(unstoredRecord);
-            } finally {
-                unstoredRecord.clear();
-            }
-        }
-    }
-
-    private void storeRecord(RecordView record) {
+    /** {@code payloadIndex} is that of the log entry whose payload holds {@code record}, or 0 if there is none. */
+    private void storeRecord(RecordView record, long payloadIndex) {
         if (payloadIndex == 0) {
             storage.getDocuments().putEncoded(record);
         } else {

@@ -8,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the effects of an entry one at a time. A {@link DocumentEffect} allocates nothing. */
 public final class EffectReader {
-    private static final byte[] NO_BYTES = {};
-
     private final ByteReader reader;
     private @Nullable Effect effect;
     private long sequence;
@@ -18,12 +16,6 @@ public final class EffectReader {
     /** {@code reader} is at the first effect, and ends with the last. */
     public EffectReader(ByteReader reader) {
         this.reader = reader;
-    }
-
-    /** Releases the entry and its last effect. */
-    void clear() {
-        reader.wrap(NO_BYTES, 0, 0);
-        effect = null;
     }
 
     public boolean hasNext() {
@@ -56,6 +48,13 @@ public final class EffectReader {
     /** Returns the last effect that changed no document. */
     public Effect getEffect() {
         return Objects.requireNonNull(effect);
+    }
+
+    /** Like {@link #getEffect}, and releases the effect. */
+    Effect takeEffect() {
+        Effect takenEffect = getEffect();
+        effect = null;
+        return takenEffect;
     }
 
     /** Returns the stream sequence of the last local write. */

@@ -17,6 +17,10 @@ final class IndexBuffer {
         return sizeBytes;
     }
 
+    long getCapacityBytes() {
+        return memory.byteSize();
+    }
+
     /** Returns memory with room for {@code byteCount} bytes at {@link #getSizeBytes}, until the next such call. */
     MemorySegment reserveBytes(long byteCount) {
         if (sizeBytes + byteCount > memory.byteSize()) {

@@ -83,6 +83,10 @@ final class IndexJournal {
         }
     }
 
+    long getBufferBytes() {
+        return changes.getCapacityBytes();
+    }
+
     long getEntryCount() {
         return entryCount;
     }

@@ -28,7 +28,10 @@ final class IndexSlice {
     private static final int HOME_SLOTS_PER_SPARE_SLOT = 128;
     private static final int LINEAR_SEARCH_SLOT_COUNT = 8;
 
-    private final ExpiryTable expiries = new ExpiryTable();
+    /** Never changed. Sharing it spares each lookup in a slice without expiry times a cache miss. */
+    private static final ExpiryTable NO_EXPIRIES = new ExpiryTable();
+
+    private ExpiryTable expiries = NO_EXPIRIES;
     private MemorySegment slots = MemorySegment.NULL;
     private int homeSlotCount;
     private int slotCount;
@@ -72,6 +75,10 @@ final class IndexSlice {
         return true;
     }
 
+    long getTableBytes() {
+        return slots.byteSize();
+    }
+
     /** Returns an arbitrary value from the three cache lines that a lookup of {@code position} reads first. */
     long readHomeSlots(long position) {
         int slot = getHomeSlot(position);
@@ -99,8 +106,7 @@ final class IndexSlice {
 
     /** Like {@link #applyChange(IndexChange)}, given the key's result of {@link #findSlot}. */
     void applyChange(int slot, IndexChange change) {
-        expiries.setSeconds(
-                change.position, change.fingerprint, change.isRemoval() ? ExpiryTable.NONE : change.expirySeconds);
+        setExpiry(change, change.isRemoval() ? ExpiryTable.NONE : change.expirySeconds);
         if (!hasPosition(slot, change.position)) {
             if (!change.isRemoval()) {
                 insertEntry(slot, change);
@@ -130,7 +136,7 @@ final class IndexSlice {
             return findSlot(entry.position, entry.fingerprint);
         }
         IndexEntry.writeSlot(slots, slot, entry);
-        expiries.setSeconds(entry.position, entry.fingerprint, entry.expirySeconds);
+        setExpiry(entry, entry.expirySeconds);
         entryCount++;
         return slot;
     }
@@ -192,7 +198,9 @@ final class IndexSlice {
 
     /** Frees the memory, and leaves the slice empty. */
     void clear() {
-        expiries.clear();
+        if (expiries != NO_EXPIRIES) {
+            expiries.clear();
+        }
         NativeMemory.freeMemory(slots);
         slots = MemorySegment.NULL;
         homeSlotCount = 0;
@@ -203,6 +211,13 @@ final class IndexSlice {
     /** Sizes the table so that {@code expectedEntryCount} entries are halfway to the next resize. */
     void reserveEntries(int expectedEntryCount) {
         resizeTable(expectedEntryCount, (LOAD_AFTER_RESIZE + MAX_LOAD) / 2);
+    }
+
+    private void setExpiry(IndexChange entry, int seconds) {
+        if (seconds != ExpiryTable.NONE && expiries == NO_EXPIRIES) {
+            expiries = new ExpiryTable();
+        }
+        expiries.setSeconds(entry.position, entry.fingerprint, seconds);
     }
 
     private void readSlot(int slot, IndexChange target) {

@@ -18,6 +18,7 @@ public final class IndexUpdateQueue {
     private final int[] partitions = new int[CAPACITY];
     private final IndexChange[] changes =
             Stream.generate(IndexChange::new).limit(CAPACITY).toArray(IndexChange[]::new);
+    private final PartitionIndex.UpdateState updateState;
     private int entryCount;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
@@ -26,6 +27,7 @@ public final class IndexUpdateQueue {
     public IndexUpdateQueue(List<PartitionIndex> indexes) {
         this.indexes = indexes.toArray(PartitionIndex[]::new);
         this.hasQueuedEntry = new boolean[indexes.size()];
+        this.updateState = indexes.getFirst().createUpdateState();
     }
 
     /** Returns the index of {@code partition} with all of its queued changes applied. */
@@ -67,6 +69,10 @@ public final class IndexUpdateQueue {
     }
 
     public void applyQueuedEntries() {
+        // Each loop is short enough for the processor to overlap the cache misses of many iterations.
+        for (int index = 0; index < entryCount; index++) {
+            cacheLoadSink += indexes[partitions[index]].loadTableObjects(changes[index].position);
+        }
         for (int index = 0; index < entryCount; index++) {
             cacheLoadSink += indexes[partitions[index]].loadCacheLines(changes[index].position);
         }
@@ -74,7 +80,7 @@ public final class IndexUpdateQueue {
         for (int toIndex = 1; toIndex <= entryCount; toIndex++) {
             int partition = partitions[fromIndex];
             if (toIndex == entryCount || partitions[toIndex] != partition) {
-                indexes[partition].applyChanges(changes, fromIndex, toIndex);
+                indexes[partition].applyChanges(changes, fromIndex, toIndex, updateState);
                 hasQueuedEntry[partition] = false;
                 fromIndex = toIndex;
             }

@@ -30,7 +30,7 @@ public final class PartitionIndex implements AutoCloseable {
     private static final int MAX_SEARCHED_EXPIRY_COUNT = 32 << 10;
 
     private final SegmentTable segments;
-    private final LiveByteChanges liveBytes;
+    private final UpdateState backgroundState;
     private final LongConsumer recordReleaser;
     private final IndexJournal journal;
     private final DamagedPositions damagedPositions = new DamagedPositions();
@@ -43,18 +43,23 @@ public final class PartitionIndex implements AutoCloseable {
     /** The result of the latest lookup under the monitor. */
     private final IndexChange current = new IndexChange();
 
-    /** The entry that {@link #writeSlot} replaces, which {@link #findReplacedSlot} reads. */
-    private final IndexChange replaced = new IndexChange();
-
     private volatile boolean isLost;
     private boolean isLossCleared;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
     private long cacheLoadSink;
 
+    /**
+     * What a run of changes needs under the monitor. A shard uses one for all its partitions, which keeps it in the
+     * processor's cache.
+     *
+     * @param replaced the entry that {@link #writeSlot} replaces, which {@link #findReplacedSlot} reads
+     */
+    record UpdateState(IndexChange replaced, LiveByteChanges liveBytes) {}
+
     public PartitionIndex(int partition, SegmentTable segments) {
         this.segments = segments;
-        this.liveBytes = new LiveByteChanges(segments);
+        this.backgroundState = createUpdateState();
         this.recordReleaser = segments::releaseRecord;
         this.journal = new IndexJournal(partition, slices, attributeNames);
         Arrays.setAll(slices, _ -> new IndexSlice());
@@ -114,9 +119,9 @@ public final class PartitionIndex implements AutoCloseable {
             if (location == current.metadataLocation) {
                 current.versionState.setNameId(attributeNames.getOrAssignId(head));
             }
-            int slot = findReplacedSlot(current);
-            if (!replaced.versionState.hasSameContent(current.versionState)) {
-                writeSlot(slot, current);
+            int slot = findReplacedSlot(current, backgroundState.replaced());
+            if (!backgroundState.replaced().versionState.hasSameContent(current.versionState)) {
+                writeSlot(slot, current, backgroundState);
                 return true;
             }
         }
@@ -219,19 +224,29 @@ public final class PartitionIndex implements AutoCloseable {
         return getSlice(position).readHomeSlots(position);
     }
 
+    /** Reads the objects that lead to the slots of {@code position} and to the journal's end, as {@link #loadCacheLines} may. */
+    long loadTableObjects(long position) {
+        return getSlice(position).getTableBytes() + journal.getBufferBytes();
+    }
+
+    UpdateState createUpdateState() {
+        return new UpdateState(new IndexChange(), new LiveByteChanges(segments));
+    }
+
     /**
      * Applies the {@code changes} in [fromIndex, toIndex). Each inserts, replaces or removes a key. One without a content
      * location keeps the current one and its expiry time, and one that inherits attributes keeps the metadata location.
      */
-    synchronized void applyChanges(IndexChange[] changes, int fromIndex, int toIndex) {
+    synchronized void applyChanges(IndexChange[] changes, int fromIndex, int toIndex, UpdateState state) {
         for (int index = fromIndex; index < toIndex; index++) {
-            applyChange(changes[index]);
+            applyChange(changes[index], state);
         }
-        liveBytes.applyChanges();
+        state.liveBytes().applyChanges();
     }
 
-    private void applyChange(IndexChange change) {
-        int slot = findReplacedSlot(change);
+    private void applyChange(IndexChange change, UpdateState state) {
+        IndexChange replaced = state.replaced();
+        int slot = findReplacedSlot(change, replaced);
         if (change.contentLocation == Location.NONE && !change.isRemoval()) {
             change.contentLocation = replaced.contentLocation;
             change.expirySeconds = replaced.expirySeconds;
@@ -241,11 +256,11 @@ public final class PartitionIndex implements AutoCloseable {
             change.metadataLocation = replaced.metadataLocation;
             change.versionState.setNameId(replaced.versionState.getNameId());
         }
-        writeSlot(slot, change);
+        writeSlot(slot, change, state);
     }
 
-    /** Returns the slot for the key of {@code change}, and copies its entry to {@link #replaced}. */
-    private int findReplacedSlot(IndexChange change) {
+    /** Returns the slot for the key of {@code change}, and copies its entry to {@code replaced}. */
+    private int findReplacedSlot(IndexChange change, IndexChange replaced) {
         IndexSlice slice = getSlice(change.position);
         int slot = slice.findSlot(change.position, change.fingerprint);
         if (!slice.tryReadSlot(slot, change.position, replaced)) {
@@ -254,15 +269,15 @@ public final class PartitionIndex implements AutoCloseable {
         return slot;
     }
 
-    /** {@code slot} is the latest result of {@link #findReplacedSlot}. The caller must apply {@link #liveBytes}. */
-    private void writeSlot(int slot, IndexChange change) {
+    /** {@code slot} is the latest result of {@link #findReplacedSlot}. The caller must apply the live bytes. */
+    private void writeSlot(int slot, IndexChange change, UpdateState state) {
         for (int index = 0; index < snapshots.size(); index++) {
             snapshots.get(index).preserveSlice(IndexSlice.getSliceIndex(change.position));
         }
         IndexSlice slice = getSlice(change.position);
-        journal.appendChange(replaced, change, slice.isFirstAtPosition(slot, change.position));
+        journal.appendChange(state.replaced(), change, slice.isFirstAtPosition(slot, change.position));
         slice.applyChange(slot, change);
-        liveBytes.addChange(replaced, change);
+        state.liveBytes().addChange(state.replaced(), change);
     }
 
     /** Adds the live records in the segments with {@code segmentIds}, in scan order. Reads the whole index. */
@@ -292,10 +307,10 @@ public final class PartitionIndex implements AutoCloseable {
             if (tryReadMovedEntry(moves, index)) {
                 current.metadataLocation = moves.mapLocation(index, current.metadataLocation);
                 current.contentLocation = moves.mapLocation(index, current.contentLocation);
-                writeSlot(findReplacedSlot(current), current);
+                writeSlot(findReplacedSlot(current, backgroundState.replaced()), current, backgroundState);
             }
         }
-        liveBytes.applyChanges();
+        backgroundState.liveBytes().applyChanges();
     }
 
     /** Returns at least {@code minCount} entries in scan order, unless fewer remain. The result never splits a position. */
