@@ -13,6 +13,9 @@ public interface RangeRepair {
     /** Returns the applied index at which a damaged state can resume, or 0 if its header or document index is lost. */
     long getResumableIndex();
 
+    /** Returns the header at that index, which must not be 0. */
+    byte[] getResumableHeader();
+
     /** Lists the ranges of the tables and the backlog that are known to need a copy. */
     List<KeyRange> listLostRanges();
 

@@ -14,6 +14,9 @@ public interface RecordTable {
 
     void deleteRecord(byte[] key);
 
+    /** Deletes the records in [fromKey, toKey) without reading them. Each such range slows reads until a compaction. */
+    void deleteRange(byte[] fromKey, byte[] toKey);
+
     /**
      * Returns records in ascending order, ending with the one that reaches {@code maxCount} or {@code maxBytes}.
      *

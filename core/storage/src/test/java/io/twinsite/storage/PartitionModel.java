@@ -322,7 +322,11 @@ public final class PartitionModel {
                 .isEqualTo(records.subMap(hexKey, HEX.formatHex(toKey)).entrySet().stream()
                         .limit(3)
                         .toList());
-        if (random.nextBoolean()) {
+        if (random.nextInt(8) == 0) {
+            byte[] endKey = {(byte) (key[0] + random.nextInt(5))};
+            table.deleteRange(key, endKey);
+            records.subMap(hexKey, HEX.formatHex(endKey)).clear();
+        } else if (random.nextInt(3) == 0) {
             table.deleteRecord(key);
             records.remove(hexKey);
         } else {

@@ -23,8 +23,10 @@ import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.storage.keyvalue.KeySpace;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,8 +38,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RangeRepairTest {
     private static final int KEY_COUNT = 12;
     private static final int QUEUED_COUNT = 6;
-    private static final List<Integer> SPACE_IDS =
-            List.of(KeySpace.MUTATIONS, Table.CONFLICTS.getId(), Table.CONFLICTS_BY_TIME.getId(), Table.QUEUES.getId());
+    private static final List<Integer> SPACE_IDS = List.of(
+            KeySpace.MUTATIONS,
+            Table.CONFLICT_RECORDS.getId(),
+            Table.CONFLICTS.getId(),
+            Table.CONFLICTS_BY_TIME.getId(),
+            Table.QUEUES.getId());
+
+    /** Too large to be part of a conflict record. */
+    private static final String WINNER_BODY = new BigInteger(32_000, new Random(1)).toString(Character.MAX_RADIX);
 
     @RegisterExtension
     final ScenarioCluster scenario = new ScenarioCluster(StoreSettings.DEFAULTS);
@@ -59,7 +68,7 @@ class RangeRepairTest {
     void storeConflictsBacklogAndQueue() {
         healLink = scenario.cutLink();
         keys.forEach(key -> scenario.executeRequest(WEST, createPut(key, "loser")));
-        keys.forEach(key -> scenario.executeRequest(EAST, createPut(key, "winner")));
+        keys.forEach(key -> scenario.executeRequest(EAST, createPut(key, WINNER_BODY)));
         scenario.executeRequest(EAST, createPut(lockedKey, "initial"));
         healLink.run();
         scenario.waitUntilQuiescent();
@@ -164,8 +173,10 @@ class RangeRepairTest {
     @ValueSource(booleans = {false, true})
     void forcedRecoveryNamesLostRecordsAndKeepsAllOthers(boolean losesLockRecord) {
         for (SimulatedNode node : eastNodes) {
-            SPACE_IDS.forEach(
-                    spaceId -> damageRecord(node, spaceId, spaceId == Table.CONFLICTS_BY_TIME.getId() ? 5 : 2));
+            SPACE_IDS.forEach(spaceId -> damageRecord(
+                    node,
+                    spaceId,
+                    spaceId == Table.CONFLICTS_BY_TIME.getId() || spaceId == Table.CONFLICTS.getId() ? 5 : 2));
             if (losesLockRecord) {
                 damageRecord(node, Table.LOCKS.getId(), 0);
             }
@@ -176,9 +187,7 @@ class RangeRepairTest {
 
         assertThat(RecoveryPlanner.listLosses(cluster.collectReplicas(EAST), order))
                 .hasSize(losesLockRecord ? 4 : 3)
-                .contains(
-                        "conflict records from key %s to key %s".formatted(keys.get(2), keys.get(2)),
-                        "queued writes from key locked to key locked")
+                .contains("conflict records from sequence 3 to 3", "queued writes from key locked to key locked")
                 .anyMatch(loss -> loss.startsWith(
                         "unshipped writes from sequence " + backlog.get(2).sequence()));
         eastNodes
@@ -199,8 +208,8 @@ class RangeRepairTest {
 
     @Test
     void forcedRecoveryNamesLostWinnerBodyAndKeepsItsRecord() {
-        eastNodes.forEach(node -> damageRecord(node, Table.CONFLICT_WINNERS.getId(), 2));
-        eastNodes.forEach(node -> damageRecord(node, Table.CONFLICTS_BY_SEQUENCE.getId(), 5));
+        eastNodes.forEach(node -> damageRecord(node, Table.CONFLICT_COPIES.getId(), 2));
+        eastNodes.forEach(node -> damageRecord(node, Table.CONFLICTS.getId(), 5));
         detectDamage(true);
         scenario.waitUntil(() -> !planRecovery().isEmpty());
         PlacementOrder order = planRecovery().getFirst();

@@ -28,9 +28,11 @@ import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.testing.ExpectedFailure;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -92,7 +94,9 @@ class SalvageReinsertionTest {
         currentNodes.forEach(node -> node.getProcess().getEngineEnvironment().setFlushStalled(isFlushStalled));
         Runnable healLink = scenario.cutLink();
         IntStream.range(0, 3).forEach(index -> putBody(WEST, keys.get(0), "loser" + index));
-        putBody(EAST, keys.get(0), "winner");
+        // Only a winner of this size is shared.
+        String winnerBody = new BigInteger(32_000, new Random(1)).toString(Character.MAX_RADIX);
+        putBody(EAST, keys.get(0), winnerBody);
         healLink.run();
         scenario.waitUntil(() -> listConflicts().size() == 3);
 
@@ -106,7 +110,7 @@ class SalvageReinsertionTest {
         // A listing returns one instance for each stored copy.
         for (List<ConflictRecord> conflicts : List.of(salvaged, listConflicts())) {
             assertThat(conflicts).hasSize(3).allSatisfy(conflict -> {
-                assertThat(describeConflict(conflict)).endsWith("< winner");
+                assertThat(describeConflict(conflict)).endsWith("< " + winnerBody);
                 assertThat(conflict.winnerContent())
                         .isSameAs(conflicts.getFirst().winnerContent());
             });

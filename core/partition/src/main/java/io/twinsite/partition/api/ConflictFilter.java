@@ -23,7 +23,14 @@ public record ConflictFilter(
         return (key == null || key.equals(documentKey))
                 && (keyPrefix == null || keyPrefix.matchesKey(documentKey))
                 && (origin == null || origin == loserVersion.site())
-                && detectedMillis >= sinceMillis
-                && detectedMillis < untilMillis;
+                && containsTime(detectedMillis);
+    }
+
+    public boolean containsTime(long detectedMillis) {
+        return detectedMillis >= sinceMillis && detectedMillis < untilMillis;
+    }
+
+    public boolean selectsKeys() {
+        return key != null || keyPrefix != null;
     }
 }

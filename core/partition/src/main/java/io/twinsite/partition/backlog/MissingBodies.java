@@ -6,6 +6,7 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
+import io.twinsite.partition.conflict.ConflictBodies;
 import io.twinsite.partition.conflict.ConflictKeys;
 import io.twinsite.partition.conflict.ConflictWriter;
 import io.twinsite.partition.proposal.LeaderState;
@@ -132,7 +133,7 @@ public final class MissingBodies {
                     conflictIds.add(ConflictKeys.encodeId(row.key(), row.version()));
                 }
             }
-            var _ = committed.getTable(Table.CONFLICTS).getRecords(conflictIds, Integer.MAX_VALUE);
+            ConflictBodies.loadRecords(committed, conflictIds);
             return sequences;
         });
     }

@@ -1,30 +1,47 @@
 package io.twinsite.partition.conflict;
 
-import io.twinsite.storage.RecordTable;
+import io.twinsite.partition.state.AppliedState;
+import io.twinsite.partition.state.Table;
 import io.twinsite.storage.TableRecord;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers lookups from rows that were read together in the same order, and otherwise from their table. */
+/** Answers lookups from rows that were read together in the same order, with one load per table. */
 final class BatchedLookup {
-    private final RecordTable table;
-    private final Queue<TableRecord> rows;
+    private final AppliedState state;
+    private final Map<Table, Queue<TableRecord>> rowsByTable = new EnumMap<>(Table.class);
 
-    BatchedLookup(RecordTable table, List<TableRecord> rows) {
-        this.table = table;
-        this.rows = new ArrayDeque<>(rows);
+    BatchedLookup(AppliedState state, Stream<RowAddress> addresses) {
+        this.state = state;
+        var keysByTable = new EnumMap<Table, List<byte[]>>(Table.class);
+        addresses.forEach(address -> keysByTable
+                .computeIfAbsent(address.table(), _ -> new ArrayList<>())
+                .add(address.key()));
+        keysByTable.forEach((table, keys) -> rowsByTable.put(
+                table, new ArrayDeque<>(state.getTable(table).getRecords(keys, ConflictDecoder.MAX_READ_BYTES))));
     }
 
-    boolean isExhausted() {
-        return rows.isEmpty();
+    /** Returns whether the rows that were read from the table of {@code address} have all been taken. */
+    boolean isExhausted(RowAddress address) {
+        return getRows(address).isEmpty();
     }
 
-    byte @Nullable [] getValue(byte[] key) {
-        return !rows.isEmpty() && Arrays.equals(rows.element().key(), key)
+    byte @Nullable [] getValue(RowAddress address) {
+        Queue<TableRecord> rows = getRows(address);
+        return !rows.isEmpty() && Arrays.equals(rows.element().key(), address.key())
                 ? rows.remove().value()
-                : table.getRecord(key);
+                : state.getTable(address.table()).getRecord(address.key());
+    }
+
+    private Queue<TableRecord> getRows(RowAddress address) {
+        return Objects.requireNonNull(rowsByTable.get(address.table()));
     }
 }

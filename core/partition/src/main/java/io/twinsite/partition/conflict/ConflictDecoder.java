@@ -3,11 +3,9 @@ package io.twinsite.partition.conflict;
 import io.twinsite.model.ConflictRecord;
 import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.state.AppliedState;
-import io.twinsite.partition.state.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Joins stored conflict records with their winners' contents, and decompresses both bodies. */
 record ConflictDecoder(AppliedState state) {
@@ -17,15 +15,14 @@ record ConflictDecoder(AppliedState state) {
 
     /** Decodes a prefix of {@code records}: at least one, and fewer than all only if they are large. */
     List<ConflictRecord> decodeRecords(List<StoredConflict> records) {
-        List<byte[]> winnerKeys = records.stream()
-                .map(StoredConflict::references)
-                .filter(ConflictReferences::hasWinnerId)
-                .map(ConflictReferences::winnerId)
-                .distinct()
-                .map(WinnerRows::encodeContentKey)
-                .toList();
-        var table = state.getTable(Table.CONFLICT_WINNERS);
-        var winnerRows = new BatchedLookup(table, table.getRecords(winnerKeys, MAX_READ_BYTES));
+        var winnerRows = new BatchedLookup(
+                state,
+                records.stream()
+                        .map(StoredConflict::references)
+                        .filter(ConflictReferences::hasWinnerId)
+                        .map(references -> new ConflictReferences(0, references.winnerId(), references.isAppended()))
+                        .distinct()
+                        .map(ConflictReferences::getWinnerAddress));
         var winnersById = new HashMap<Long, WinnerContent>();
         var conflicts = new ArrayList<ConflictRecord>();
         long decodedBytes = 0;
@@ -33,13 +30,13 @@ record ConflictDecoder(AppliedState state) {
             var conflict = stored.conflict();
             WinnerContent winner = stored.references().hasWinnerId()
                     ? winnersById.get(stored.references().winnerId())
-                    : conflict.winnerContent();
+                    : decodeWinner(conflict.winnerContent());
             if (winner == null) {
-                if (!conflicts.isEmpty() && winnerRows.isExhausted()) {
+                RowAddress address = stored.references().getWinnerAddress();
+                if (!conflicts.isEmpty() && winnerRows.isExhausted(address)) {
                     break;
                 }
-                winner = decodeWinner(winnerRows.getValue(
-                        WinnerRows.encodeContentKey(stored.references().winnerId())));
+                winner = decodeWinner(WinnerRows.decodeContent(winnerRows.getValue(address)));
                 winnersById.put(stored.references().winnerId(), winner);
             }
             conflicts.add(conflict.withContents(
@@ -52,8 +49,7 @@ record ConflictDecoder(AppliedState state) {
         return conflicts;
     }
 
-    WinnerContent decodeWinner(byte @Nullable [] value) {
-        var winner = WinnerRows.decodeContent(value);
+    WinnerContent decodeWinner(WinnerContent winner) {
         return new WinnerContent(winner.state(), state.getBodyDecoder().decodeContent(winner.content()));
     }
 }

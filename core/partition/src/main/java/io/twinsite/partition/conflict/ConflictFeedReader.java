@@ -42,24 +42,33 @@ public record ConflictFeedReader(AppliedState state, FeedId feedId) {
         if (cursor.sequence() < lastUnindexedSequence) {
             return List.of(createGap(Gap.UPGRADE, lastUnindexedSequence));
         }
-        var indexRows = state.getTable(Table.CONFLICTS_BY_SEQUENCE)
-                .scanRecords(
-                        ConflictKeys.encodeSequenceKey(cursor.sequence() + 1),
-                        null,
-                        limit,
-                        ConflictDecoder.MAX_READ_BYTES);
-        return indexRows.isEmpty()
-                ? List.of(createGap(Gap.PURGE, lastSequence))
-                : readRecords(indexRows, cursor.sequence());
-    }
-
-    private List<Item> readRecords(List<TableRecord> indexRows, long afterSequence) {
-        List<StoredConflict> records = state
-                .getTable(Table.CONFLICTS)
-                .getRecords(indexRows.stream().map(TableRecord::value).toList(), ConflictDecoder.MAX_READ_BYTES)
-                .stream()
+        List<StoredConflict> records = readRows(cursor.sequence() + 1, limit).stream()
                 .map(row -> StoredConflict.decode(row.value()))
                 .toList();
+        return records.isEmpty()
+                ? List.of(createGap(Gap.PURGE, lastSequence))
+                : decodeItems(records, cursor.sequence());
+    }
+
+    // The records of releases before 0.4.0 have lower sequences than all others.
+    private List<TableRecord> readRows(long fromSequence, int limit) {
+        long firstAppendedSequence = state.getHeader().getValue(HeaderField.FIRST_APPENDED_CONFLICT);
+        List<TableRecord> indexRows = firstAppendedSequence == 0 || fromSequence < firstAppendedSequence
+                ? scanRows(Table.CONFLICTS_BY_SEQUENCE, fromSequence, limit)
+                : List.of();
+        return indexRows.isEmpty()
+                ? scanRows(Table.CONFLICT_RECORDS, fromSequence, limit)
+                : state.getTable(Table.CONFLICTS)
+                        .getRecords(
+                                indexRows.stream().map(TableRecord::value).toList(), ConflictDecoder.MAX_READ_BYTES);
+    }
+
+    private List<TableRecord> scanRows(Table table, long fromSequence, int limit) {
+        return state.getTable(table)
+                .scanRecords(ConflictKeys.encodeSequenceKey(fromSequence), null, limit, ConflictDecoder.MAX_READ_BYTES);
+    }
+
+    private List<Item> decodeItems(List<StoredConflict> records, long afterSequence) {
         List<ConflictRecord> conflicts = new ConflictDecoder(state).decodeRecords(records);
         var items = new ArrayList<Item>();
         long previousSequence = afterSequence;

@@ -17,6 +17,8 @@ public final class ConflictKeys {
     /** Follows a leading zero byte in no key of the default collection. */
     private static final int COLLECTION_MARKER = 1;
 
+    private static final int VERSION_BYTES = Long.BYTES + 1;
+
     private ConflictKeys() {}
 
     /** Returns a conflict's ID, which sorts by document key and then by the loser's version. */
@@ -52,9 +54,18 @@ public final class ConflictKeys {
         return encodeTimeKey(detectedMillis, new byte[0]);
     }
 
-    static IndexRow decodeTimeKey(byte[] timeKey) {
-        var reader = new ByteReader(timeKey);
-        return new IndexRow(reader.readLong() ^ Long.MIN_VALUE, readKey(reader), Version.readFrom(reader));
+    static long extractMillis(byte[] timeKey) {
+        return ByteBuffer.wrap(timeKey).getLong() ^ Long.MIN_VALUE;
+    }
+
+    static Key extractKey(byte[] id) {
+        return readKey(new ByteReader(id));
+    }
+
+    static Version extractVersion(byte[] id) {
+        var reader = new ByteReader(id);
+        reader.skipBytes(id.length - VERSION_BYTES);
+        return Version.readFrom(reader);
     }
 
     static byte[] extractId(byte[] timeKey) {

@@ -3,7 +3,6 @@ package io.twinsite.partition.conflict;
 import io.twinsite.model.HybridClock;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.Response;
-import io.twinsite.partition.proposal.BatchTask;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.partition.state.HeaderField;
@@ -16,7 +15,7 @@ import java.util.function.Consumer;
 public final class ConflictPurger {
     private final LeaderState state;
     private final Replies replies;
-    private final WinnerStore winners;
+    private final ConflictWriter conflicts;
     private final ConflictAges ages;
     private final List<Consumer<Response>> waitingCallbacks = new ArrayList<>();
     private final VerdictFloors verdictFloors;
@@ -25,7 +24,7 @@ public final class ConflictPurger {
     public ConflictPurger(LeaderState state, Replies replies, ConflictWriter conflicts) {
         this.state = state;
         this.replies = replies;
-        this.winners = conflicts.getWinners();
+        this.conflicts = conflicts;
         this.ages = conflicts.getAges();
         this.verdictFloors = new VerdictFloors(state);
     }
@@ -50,6 +49,7 @@ public final class ConflictPurger {
         verdictFloors.mergeExpiredFloors();
         ages.refreshClockReading();
         ages.registerEarlierRecords();
+        conflicts.getZones().startRun();
         var retention = state.getContext().getSettings().conflictRetention();
         if (retention == null || isRetentionPurgeRunning || state.getValue(HeaderField.CONFLICT_COUNT) == 0) {
             return;
@@ -73,6 +73,6 @@ public final class ConflictPurger {
     }
 
     private void startPurge(ConflictFilter filter, long cutoffMillis, Consumer<ConflictPurge> onFinished) {
-        new BatchTask(state, new ConflictPurge(state, winners, filter, cutoffMillis, onFinished)).start();
+        new ConflictPurge(state, conflicts, filter, cutoffMillis, onFinished).start();
     }
 }

@@ -14,47 +14,56 @@ public record ConflictReconciler(AppliedState state) {
     public List<TableWalk> startWalks() {
         state.getHeader().resetCounter(HeaderField.CONFLICT_COUNT);
         state.getHeader().resetCounter(HeaderField.LOCAL_CONFLICT_COUNT);
+        state.getHeader().setValue(HeaderField.CONFLICT_ZONES_END, 0);
         return List.of(
-                new TableWalk(state.getTable(Table.CONFLICTS_BY_TIME), this::deleteIfDangling),
-                new TableWalk(
-                        state.getTable(Table.CONFLICTS_BY_SEQUENCE),
-                        row -> state.getTable(Table.CONFLICTS_BY_SEQUENCE).deleteRecord(row.key())),
+                createClearingWalk(Table.CONFLICTS_BY_TIME),
+                createClearingWalk(Table.CONFLICTS_BY_SEQUENCE),
+                createClearingWalk(Table.CONFLICT_ZONES),
                 new TableWalk(getWinnerTable(), this::resetReferenceCount),
-                new TableWalk(state.getTable(Table.CONFLICTS), this::indexRecord),
+                new TableWalk(state.getTable(Table.CONFLICT_COPIES), this::resetReferenceCount),
+                new TableWalk(state.getTable(Table.CONFLICTS), this::indexRecordOrDeletePointer),
+                new TableWalk(state.getTable(Table.CONFLICT_RECORDS), this::indexRecord),
                 new TableWalk(getWinnerTable(), this::deleteIfUnreferenced));
     }
 
-    private void deleteIfDangling(TableRecord row) {
-        if (state.getTable(Table.CONFLICTS).getRecord(ConflictKeys.extractId(row.key())) == null) {
-            state.getTable(Table.CONFLICTS_BY_TIME).deleteRecord(row.key());
+    private TableWalk createClearingWalk(Table table) {
+        return new TableWalk(state.getTable(table), row -> state.getTable(table).deleteRecord(row.key()));
+    }
+
+    private void indexRecordOrDeletePointer(TableRecord row) {
+        if (IndexRow.isPointer(row.value())) {
+            state.getTable(Table.CONFLICTS).deleteRecord(row.key());
+        } else {
+            indexRecord(row);
         }
     }
 
     private void indexRecord(TableRecord row) {
         var stored = StoredConflict.decode(row.value());
         var conflict = stored.conflict();
-        addReferences(row.key(), stored.references());
+        var indexRow = IndexRow.of(ConflictKeys.encodeId(conflict.key(), conflict.loserVersion()), stored);
+        addReferences(indexRow);
         state.getTable(Table.CONFLICTS_BY_TIME)
-                .putRecord(
-                        ConflictKeys.encodeTimeKey(conflict.detectedMillis(), row.key()),
-                        stored.references().encode());
+                .putRecord(indexRow.encodeTimeKey(), stored.references().encode());
         state.getHeader().addValue(HeaderField.CONFLICT_COUNT, 1);
         if (conflict.loserVersion().site() == state.getContext().getSite()) {
             state.getHeader().addValue(HeaderField.LOCAL_CONFLICT_COUNT, 1);
         }
     }
 
-    private void addReferences(byte[] id, ConflictReferences references) {
-        if (references.hasSequence()) {
+    private void addReferences(IndexRow row) {
+        ConflictReferences references = row.references();
+        var header = state.getHeader();
+        if (references.isAppended()) {
+            state.getTable(Table.CONFLICTS).putRecord(row.id(), row.encodePointer());
+        } else if (references.hasSequence()) {
             state.getTable(Table.CONFLICTS_BY_SEQUENCE)
-                    .putRecord(ConflictKeys.encodeSequenceKey(references.sequence()), id);
-            // The header does not count the records of a partly applied entry, whose sequences must not be issued
-            // again.
-            var header = state.getHeader();
-            header.setValue(
-                    HeaderField.CONFLICTS_LOST,
-                    Math.max(header.getValue(HeaderField.CONFLICTS_LOST), references.sequence()));
+                    .putRecord(ConflictKeys.encodeSequenceKey(references.sequence()), row.id());
         }
+        // The header does not count the records of a partly applied entry, whose sequences must not be issued again.
+        header.setValue(
+                HeaderField.CONFLICTS_LOST,
+                Math.max(header.getValue(HeaderField.CONFLICTS_LOST), references.sequence()));
         byte[] countKey = WinnerRows.encodeCountKey(references.winnerId());
         byte[] countRow = references.hasWinnerId() ? getWinnerTable().getRecord(countKey) : null;
         if (countRow != null) {
@@ -72,7 +81,9 @@ public record ConflictReconciler(AppliedState state) {
 
     private void deleteIfUnreferenced(TableRecord row) {
         if (WinnerRows.isCountKey(row.key()) && WinnerRows.decodeCount(row.value()) == 0) {
-            getWinnerTable().deleteRecord(WinnerRows.encodeContentKey(WinnerRows.decodeWinnerId(row.key())));
+            byte[] contentKey = WinnerRows.encodeContentKey(WinnerRows.decodeWinnerId(row.key()));
+            state.getTable(Table.CONFLICT_COPIES).deleteRecord(contentKey);
+            getWinnerTable().deleteRecord(contentKey);
             getWinnerTable().deleteRecord(row.key());
         }
     }

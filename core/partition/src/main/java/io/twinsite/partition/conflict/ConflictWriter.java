@@ -20,11 +20,17 @@ public final class ConflictWriter {
     private final LeaderState state;
     private final WinnerStore winners;
     private final ConflictAges ages;
+    private final ZoneBuilder zones;
 
     public ConflictWriter(LeaderState state) {
         this.state = state;
         this.winners = new WinnerStore(state);
         this.ages = new ConflictAges(state);
+        this.zones = new ZoneBuilder(state);
+    }
+
+    ZoneBuilder getZones() {
+        return zones;
     }
 
     ConflictAges getAges() {
@@ -66,15 +72,15 @@ public final class ConflictWriter {
 
     /** Adds a discarded replica's record with its own winner, unless the log holds it. */
     public void reinsertRecord(ConflictRecord conflict) {
-        byte[] value = state.getRecord(Table.CONFLICTS, ConflictKeys.encodeId(conflict.key(), conflict.loserVersion()));
-        if (value == null) {
+        var stored = StoredConflict.findRecord(state, ConflictKeys.encodeId(conflict.key(), conflict.loserVersion()));
+        if (stored == null) {
             // With its old time, the purge after an earlier export would remove a record that the export lacks.
             insertRecord(
                     conflict.withDetectedMillis(state.getContext().getWallMillis()),
                     sequence -> winners.addReference(
                             conflict.key(), conflict.winnerVersion(), sequence, conflict::winnerContent));
         } else if (conflict.bodyState() == ConflictRecord.BodyState.PRESENT
-                && StoredConflict.decode(value).conflict().bodyState() == ConflictRecord.BodyState.DISCARDED) {
+                && stored.conflict().bodyState() == ConflictRecord.BodyState.DISCARDED) {
             completeRecord(conflict.key(), conflict.loserVersion(), conflict.loserContent());
         }
     }
@@ -83,12 +89,20 @@ public final class ConflictWriter {
         byte[] id = ConflictKeys.encodeId(conflict.key(), conflict.loserVersion());
         long sequence = state.incrementSequence(HeaderField.CONFLICTS_LOST);
         ages.registerRecord(sequence, conflict.detectedMillis());
-        var stored = addReferences(id, conflict, sequence, winnerWriter.apply(sequence));
-        state.putRecord(Table.CONFLICTS, id, stored.encode());
+        zones.registerRecord(conflict.detectedMillis());
+        WinnerStore.Reference winner = winnerWriter.apply(sequence);
+        var stored = new StoredConflict(
+                conflict.withContents(conflict.bodyState(), conflict.loserContent(), winner.content()),
+                new ConflictReferences(sequence, winner.winnerId(), /* isAppended= */ true));
+        var indexRow = IndexRow.of(id, stored);
+        putRecord(id, stored);
+        state.putRecord(Table.CONFLICTS, id, indexRow.encodePointer());
         state.putRecord(
                 Table.CONFLICTS_BY_TIME,
-                ConflictKeys.encodeTimeKey(conflict.detectedMillis(), id),
+                indexRow.encodeTimeKey(),
                 stored.references().encode());
+        setIfZero(HeaderField.FIRST_INDEXED_CONFLICT, sequence);
+        setIfZero(HeaderField.FIRST_APPENDED_CONFLICT, sequence);
         state.addValue(HeaderField.CONFLICT_COUNT, 1);
         if (conflict.loserVersion().site() == state.getContext().getSite()) {
             state.addValue(HeaderField.LOCAL_CONFLICT_COUNT, 1);
@@ -102,8 +116,10 @@ public final class ConflictWriter {
 
     /** Returns the record of {@code loserVersion}, which must exist, without its winner's content. */
     public ConflictRecord getRecord(Key key, Version loserVersion) {
-        byte[] value = state.getRecord(Table.CONFLICTS, ConflictKeys.encodeId(key, loserVersion));
-        return StoredConflict.decode(Objects.requireNonNull(value)).conflict();
+        ConflictRecord conflict = Objects.requireNonNull(
+                        StoredConflict.findRecord(state, ConflictKeys.encodeId(key, loserVersion)))
+                .conflict();
+        return conflict.omitContents().withLoserContent(conflict.bodyState(), conflict.loserContent());
     }
 
     /** Returns whether a purge may have removed a record that is dated {@code detectedMillis}. */
@@ -115,27 +131,23 @@ public final class ConflictWriter {
     /** Stores the pending body of a record, unless it was purged. Null {@code loserContent} means discarded. */
     public void completeRecord(Key key, Version loserVersion, @Nullable Content loserContent) {
         byte[] id = ConflictKeys.encodeId(key, loserVersion);
-        byte[] value = state.getRecord(Table.CONFLICTS, id);
-        if (value != null) {
-            var stored = StoredConflict.decode(value);
+        var stored = StoredConflict.findRecord(state, id);
+        if (stored != null) {
             var conflict = loserContent == null
                     ? stored.conflict().withLoserContent(ConflictRecord.BodyState.DISCARDED, Content.EMPTY)
                     : stored.conflict().withLoserContent(ConflictRecord.BodyState.PRESENT, loserContent);
-            state.putRecord(Table.CONFLICTS, id, new StoredConflict(conflict, stored.references()).encode());
+            putRecord(id, new StoredConflict(conflict, stored.references()));
         }
     }
 
-    private StoredConflict addReferences(
-            byte[] id, ConflictRecord conflict, long sequence, WinnerStore.Reference winner) {
-        state.putRecord(Table.CONFLICTS_BY_SEQUENCE, ConflictKeys.encodeSequenceKey(sequence), id);
-        if (state.getValue(HeaderField.FIRST_INDEXED_CONFLICT) == 0) {
-            state.setValue(HeaderField.FIRST_INDEXED_CONFLICT, sequence);
+    private void putRecord(byte[] id, StoredConflict stored) {
+        RowAddress address = stored.references().getRecordAddress(id);
+        state.putRecord(address.table(), address.key(), stored.encode());
+    }
+
+    private void setIfZero(HeaderField.Sequence field, long sequence) {
+        if (state.getValue(field) == 0) {
+            state.setValue(field, sequence);
         }
-        return new StoredConflict(
-                conflict.withContents(
-                        conflict.bodyState(),
-                        conflict.loserContent(),
-                        new WinnerContent(winner.state(), Content.EMPTY)),
-                new ConflictReferences(sequence, winner.winnerId()));
     }
 }

@@ -23,11 +23,11 @@ public record LoserBases(LeaderState state, WinnerStore winners, Key key) {
 
     /** Returns the result of {@code previousLoser}, or the retained content if that is null or its record is purged. */
     public WinnerContent readBase(Version holderVersion, @Nullable Version previousLoser) {
-        byte[] value = previousLoser == null
+        var stored = previousLoser == null
                 ? null
-                : state.getRecord(Table.CONFLICTS, ConflictKeys.encodeId(key, previousLoser));
-        if (value != null) {
-            ConflictRecord conflict = StoredConflict.decode(value).conflict();
+                : StoredConflict.findRecord(state, ConflictKeys.encodeId(key, previousLoser));
+        if (stored != null) {
+            ConflictRecord conflict = stored.conflict();
             return conflict.loserDeleted() ? WinnerContent.DELETED : WinnerContent.of(conflict.loserContent());
         }
         return WinnerRows.decodeContent(

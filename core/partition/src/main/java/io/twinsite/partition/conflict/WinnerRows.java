@@ -8,7 +8,7 @@ import io.twinsite.model.WinnerContent;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The keys and values of the winner table. A content without a reference count has one reference. */
+/** The keys and values of the two tables of winners. A content without a reference count has one reference. */
 final class WinnerRows {
     private static final byte CONTENT = 0;
     private static final byte REFERENCE_COUNT = 1;

@@ -1,5 +1,6 @@
 package io.twinsite.partition.conflict;
 
+import io.twinsite.model.Content;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
 import io.twinsite.model.Version;
@@ -20,10 +21,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the content of conflict winners from their documents. Records share a copy while the leader caches its ID, so
- * adding a record reads no table.
+ * Copies the content of conflict winners from their documents. A small one is part of each record. Records share a larger
+ * copy while the leader caches its ID, so adding a record reads no table.
  */
 public final class WinnerStore {
+    static final int MIN_SHARED_CONTENT_BYTES = 2 << 10;
+
+    private static final WinnerContent SHARED_CONTENT = WinnerContent.of(Content.EMPTY);
     private static final int LARGE_CONTENT_BYTES = 16 << 10;
     private static final int MAX_CACHED_SMALL_COPIES = 128;
     private static final int MAX_CACHED_LARGE_COPIES = 1024;
@@ -37,7 +41,8 @@ public final class WinnerStore {
 
     private record Copy(Version version, long winnerId, long referenceCount, boolean isLarge) {}
 
-    record Reference(WinnerContent.State state, long winnerId) {}
+    /** {@code content} is what the record holds of its winner. */
+    record Reference(WinnerContent content, long winnerId) {}
 
     WinnerStore(LeaderState state) {
         this.state = state;
@@ -103,15 +108,16 @@ public final class WinnerStore {
         if (copy != null) {
             putCount(copy.winnerId(), copy.referenceCount() + 1);
             cacheCopy(key, new Copy(version, copy.winnerId(), copy.referenceCount() + 1, copy.isLarge()));
-            return new Reference(WinnerContent.State.PRESENT, copy.winnerId());
+            return new Reference(SHARED_CONTENT, copy.winnerId());
         }
         WinnerContent winner = winnerReader.get();
-        if (winner.state() != WinnerContent.State.PRESENT) {
-            return new Reference(winner.state(), ConflictReferences.NO_WINNER_ID);
+        if (winner.content().getSizeBytes() < MIN_SHARED_CONTENT_BYTES) {
+            state.chargeCopiedContent(winner.content().getSizeBytes());
+            return new Reference(winner, ConflictReferences.NO_WINNER_ID);
         }
-        putContent(WinnerRows.encodeContentKey(sequence), winner);
+        putContent(Table.CONFLICT_COPIES, WinnerRows.encodeContentKey(sequence), winner);
         cacheCopy(key, new Copy(version, sequence, 1, winner.content().getSizeBytes() >= LARGE_CONTENT_BYTES));
-        return new Reference(WinnerContent.State.PRESENT, sequence);
+        return new Reference(SHARED_CONTENT, sequence);
     }
 
     /** Returns the committed reference counts of {@code winnerIds} that have a row, with one load for all of them. */
@@ -125,7 +131,8 @@ public final class WinnerStore {
     }
 
     /** Deletes the content with its last reference. {@code countRows} is from {@link #readCountRows} in this turn. */
-    void removeReference(Key key, long winnerId, Map<Long, byte[]> countRows) {
+    void removeReference(Key key, ConflictReferences references, Map<Long, byte[]> countRows) {
+        long winnerId = references.winnerId();
         evictCopy(key);
         byte[] countKey = WinnerRows.encodeCountKey(winnerId);
         byte[] countRow = state.isRecordPending(Table.CONFLICT_WINNERS, countKey)
@@ -136,7 +143,8 @@ public final class WinnerStore {
             putCount(winnerId, referenceCount - 1);
             return;
         }
-        state.deleteRecord(Table.CONFLICT_WINNERS, WinnerRows.encodeContentKey(winnerId));
+        RowAddress address = references.getWinnerAddress();
+        state.deleteRecord(address.table(), address.key());
         if (countRow != null) {
             state.deleteRecord(Table.CONFLICT_WINNERS, countKey);
         }
@@ -178,8 +186,12 @@ public final class WinnerStore {
     }
 
     void putContent(byte[] rowKey, WinnerContent content) {
+        putContent(Table.CONFLICT_WINNERS, rowKey, content);
+    }
+
+    private void putContent(Table table, byte[] rowKey, WinnerContent content) {
         byte[] value = WinnerRows.encodeContent(content);
-        state.putRecord(Table.CONFLICT_WINNERS, rowKey, value);
+        state.putRecord(table, rowKey, value);
         state.chargeCopiedContent(value.length);
     }
 

@@ -17,6 +17,7 @@ final class DictionaryReferences {
         return switch (effect) {
             case Effect.AppendMutation append -> ofContent(append.mutation().content());
             case Effect.ReplaceMutation replace -> ofContent(replace.mutation().content());
+            case Effect.DeleteRange _ -> _ -> false;
             case Effect.SetRecord set ->
                 set.value() == null || set.tableId() == Table.DICTIONARIES.getId() ? _ -> false : ofRecord(set.value());
         };

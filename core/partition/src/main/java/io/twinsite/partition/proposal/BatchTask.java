@@ -56,9 +56,14 @@ public final class BatchTask {
 
     /** Counts {@code itemCount} items of the running batch against the shard's {@link SweepRate}, which may delay the next. */
     public void chargeSweep(int itemCount) {
+        chargeSweep(itemCount, Duration.ZERO);
+    }
+
+    /** Ignores a delay of up to {@code tolerance}. Timers run only at ticks, so a single task would not reach the rate. */
+    public void chargeSweep(int itemCount, Duration tolerance) {
         var context = state.getContext();
         long delayNanos = context.getSweepRate().chargeItems(itemCount, context.getMonotonicNanos());
-        if (delayNanos > 0) {
+        if (delayNanos > tolerance.toNanos()) {
             pauseBatches(delayNanos);
         }
     }

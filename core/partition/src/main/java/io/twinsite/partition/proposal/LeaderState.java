@@ -202,6 +202,18 @@ public final class LeaderState {
         addEffect(new Effect.SetRecord(table.getId(), key, null));
     }
 
+    /**
+     * Deletes the rows in {@code range}, unless an uncommitted effect changes one: the caller has not seen that row.
+     * {@link #isRecordPending} does not report this deletion.
+     */
+    public boolean tryDeleteRange(Effect.DeleteRange range) {
+        if (overlay.hasPendingRecord(range)) {
+            return false;
+        }
+        addEffect(range);
+        return true;
+    }
+
     /** Appends an entry that is not a client's write to the outbound stream. */
     public void appendMutation(Mutation.Kind kind, Key key, Version version, VersionVector vector, Content content) {
         long sequence = incrementSequence(HeaderField.LAST_SEQUENCE);
@@ -221,6 +233,8 @@ public final class LeaderState {
         chargeEffect(entry, offset);
         if (effect instanceof Effect.SetRecord set) {
             overlay.addTableEffect(set, entry);
+        } else if (effect instanceof Effect.DeleteRange range) {
+            overlay.addDeletedRange(range, entry);
         }
     }
 

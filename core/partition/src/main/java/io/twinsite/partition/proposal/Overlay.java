@@ -15,6 +15,7 @@ import io.twinsite.storage.DamagedDocumentException;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ScanOrder;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class Overlay {
     private final PartitionStorage storage;
     private final PendingDocuments documents = new PendingDocuments();
     private final Map<RecordId, Effect.SetRecord> records = new HashMap<>();
+    private final ArrayDeque<Effect.DeleteRange> deletedRanges = new ArrayDeque<>(0);
 
     // The latest metadata with large local attributes, and the number of its effect.
     private DocumentMetadata largeMetadata = DocumentMetadata.ABSENT;
@@ -114,9 +116,22 @@ final class Overlay {
 
     byte @Nullable [] getRecord(Table table, byte[] key) {
         var pending = records.get(new RecordId(table.getId(), key));
-        return pending != null
-                ? pending.value()
+        if (pending != null) {
+            return pending.value();
+        }
+        return deletedRanges.stream().anyMatch(range -> range.containsRecord(table.getId(), key))
+                ? null
                 : storage.getTable(table.getId()).getRecord(key);
+    }
+
+    boolean hasPendingRecord(Effect.DeleteRange range) {
+        return records.values().stream().anyMatch(record -> range.containsRecord(record.tableId(), record.key()));
+    }
+
+    void addDeletedRange(Effect.DeleteRange range, PendingEntry openEntry) {
+        records.values().removeIf(record -> range.containsRecord(record.tableId(), record.key()));
+        deletedRanges.add(range);
+        openEntry.deletedRangeCount++;
     }
 
     boolean isRecordPending(Table table, byte[] key) {
@@ -146,6 +161,9 @@ final class Overlay {
     /** Forgets the effects of the oldest entry, except where later ones have replaced them. */
     void removeEntry(PendingEntry entry) {
         documents.removeEffects(entry.documentEffectCount);
+        for (int index = 0; index < entry.deletedRangeCount; index++) {
+            deletedRanges.remove();
+        }
         for (int index = 0; index < entry.tableEffects.size(); index++) {
             removeRecord(entry.tableEffects.get(index));
         }

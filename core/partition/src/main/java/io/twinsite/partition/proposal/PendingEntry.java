@@ -26,6 +26,7 @@ final class PendingEntry {
     boolean isUrgent;
 
     int documentEffectCount;
+    int deletedRangeCount;
 
     /** One of the listeners. */
     @Nullable

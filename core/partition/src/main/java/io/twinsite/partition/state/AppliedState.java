@@ -283,6 +283,8 @@ public final class AppliedState {
             case Effect.ReplaceMutation(var mutation) ->
                 storage.getMutationLog().replaceMutation(mutation);
             case Effect.SetRecord set -> setRecord(set);
+            case Effect.DeleteRange range ->
+                storage.getTable(range.tableId()).deleteRange(range.fromKey(), range.toKey());
         }
     }
 

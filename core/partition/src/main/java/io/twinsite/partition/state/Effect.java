@@ -1,6 +1,7 @@
 package io.twinsite.partition.state;
 
 import io.twinsite.model.Mutation;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,4 +17,13 @@ public sealed interface Effect {
 
     /** Stores a record in a {@link Table}, or deletes it if {@code value} is null. */
     record SetRecord(int tableId, byte[] key, byte @Nullable [] value) implements Effect {}
+
+    /** Deletes the records of a {@link Table} in [fromKey, toKey). */
+    record DeleteRange(int tableId, byte[] fromKey, byte[] toKey) implements Effect {
+        public boolean containsRecord(int recordTableId, byte[] key) {
+            return recordTableId == tableId
+                    && Arrays.compareUnsigned(fromKey, key) <= 0
+                    && Arrays.compareUnsigned(key, toKey) < 0;
+        }
+    }
 }

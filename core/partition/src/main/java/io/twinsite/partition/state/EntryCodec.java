@@ -22,6 +22,7 @@ public final class EntryCodec {
     private static final int PUT_RECORD = 6;
     private static final int DELETE_RECORD = 7;
     private static final int REPLACE_MUTATION = 12;
+    private static final int DELETE_RANGE = 21;
 
     private EntryCodec() {}
 
@@ -57,6 +58,12 @@ public final class EntryCodec {
             case Effect.ReplaceMutation replace -> {
                 writer.writeByte(REPLACE_MUTATION);
                 replace.mutation().writeTo(writer);
+            }
+            case Effect.DeleteRange range -> {
+                writer.writeByte(DELETE_RANGE);
+                writer.writeByte(range.tableId());
+                writer.writeBytes(range.fromKey());
+                writer.writeBytes(range.toKey());
             }
             case Effect.SetRecord set -> {
                 writer.writeByte(set.value() == null ? DELETE_RECORD : PUT_RECORD);
@@ -123,6 +130,7 @@ public final class EntryCodec {
             case REPLACE_MUTATION -> new Effect.ReplaceMutation(Mutation.readFrom(reader));
             case PUT_RECORD -> new Effect.SetRecord(reader.readByte(), reader.readBytes(), reader.readBytes());
             case DELETE_RECORD -> new Effect.SetRecord(reader.readByte(), reader.readBytes(), null);
+            case DELETE_RANGE -> new Effect.DeleteRange(reader.readByte(), reader.readBytes(), reader.readBytes());
             default -> throw new MalformedDataException("unknown effect: code=" + code);
         };
     }

@@ -176,7 +176,13 @@ public sealed interface HeaderField {
     /** The latest version that a merge took for purged while {@link #MAY_HAVE_FORKED} was set. */
     Timestamp UNPROVEN_PURGE_TIMESTAMP = new Timestamp(59);
 
-    int FIELD_COUNT = 60;
+    /** The sequence of the first conflict record in {@link Table#CONFLICT_RECORDS}, or 0. */
+    Sequence FIRST_APPENDED_CONFLICT = new Sequence(60);
+
+    /** The detection time, in milliseconds, from which {@link Table#CONFLICT_ZONES} has no zone. */
+    Quantity CONFLICT_ZONES_END = new Quantity(61);
+
+    int FIELD_COUNT = 62;
 
     int index();
 

@@ -1,14 +1,22 @@
 package io.twinsite.partition.state;
 
-/** A partition's record tables, with their stable IDs in the disk format. Earlier releases used IDs 7 and 9. */
+import io.twinsite.storage.keyvalue.KeySpace;
+
+/** A partition's record tables, with their stable IDs in the disk format. */
 public enum Table {
-    /** Conflict ID to conflict record. */
-    CONFLICTS(0),
+    /** Conflict sequence to conflict record. */
+    CONFLICT_RECORDS(KeySpace.CONFLICT_RECORDS),
+    /** Conflict ID to the record's detection time and sequence, or to the whole record if it precedes release 0.4.0. */
+    CONFLICTS(KeySpace.CONFLICT_IDS),
     /** Detection time and conflict ID to the record's sequence and winner ID; no value before cluster version 2. */
     CONFLICTS_BY_TIME(1),
-    /** Conflict sequence to conflict ID. */
+    /** Level and end time to a summary of the conflict IDs of a time range. */
+    CONFLICT_ZONES(9),
+    /** Conflict sequence to conflict ID, for the records that precede release 0.4.0. */
     CONFLICTS_BY_SEQUENCE(10),
-    /** The contents of conflict winners and their reference counts. */
+    /** The contents of large conflict winners, which records share. */
+    CONFLICT_COPIES(KeySpace.CONFLICT_COPIES),
+    /** The reference counts of those, the contents that locks retain, and the winners that precede release 0.4.0. */
     CONFLICT_WINNERS(11),
     /** One record that lists the purged ranges of the conflict log, and its clock offsets. */
     PURGED_RANGES(2),

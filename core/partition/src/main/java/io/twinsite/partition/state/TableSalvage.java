@@ -24,6 +24,7 @@ public final class TableSalvage {
     private final AppliedState state;
     private final Table table;
     private final NavigableMap<byte[], Effect.SetRecord> unappliedRows = new TreeMap<>(Arrays::compareUnsigned);
+    private final List<Effect.DeleteRange> unappliedDeletions = new ArrayList<>();
     private byte[] nextKey = {};
     private int maxRowCount = PAGE_ROW_COUNT;
     private List<KeyRange> lostRanges = List.of();
@@ -41,6 +42,9 @@ public final class TableSalvage {
     public void applyEffect(Effect effect) {
         if (effect instanceof Effect.SetRecord row && row.tableId() == table.getId()) {
             unappliedRows.put(row.key(), row);
+        } else if (effect instanceof Effect.DeleteRange range && range.tableId() == table.getId()) {
+            unappliedRows.subMap(range.fromKey(), range.toKey()).clear();
+            unappliedDeletions.add(range);
         }
     }
 
@@ -100,7 +104,8 @@ public final class TableSalvage {
             return List.of();
         }
         var rows = new ArrayList<>(page);
-        rows.removeIf(row -> unappliedRows.containsKey(row.key()));
+        rows.removeIf(row -> unappliedRows.containsKey(row.key())
+                || unappliedDeletions.stream().anyMatch(range -> range.containsRecord(table.getId(), row.key())));
         if (rows.isEmpty()) {
             nextKey = page.getLast().getSuccessorKey();
         }

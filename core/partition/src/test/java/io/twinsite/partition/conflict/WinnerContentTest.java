@@ -20,6 +20,7 @@ import io.twinsite.partition.testing.Reply;
 import io.twinsite.partition.testing.TestSite;
 import io.twinsite.partition.testing.TestStream;
 import io.twinsite.storage.TableRecord;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ import org.junit.jupiter.api.Test;
 
 class WinnerContentTest {
     private static final Key KEY = Key.of("pallet");
+
+    /** Large enough for records to share it. */
+    private static final String SHARED_BODY = new BigInteger(32_000, new Random(1)).toString(Character.MAX_RADIX);
 
     private final TestSite east = new TestSite(Site.EAST);
     private final TestSite west = new TestSite(Site.WEST);
@@ -74,10 +78,8 @@ class WinnerContentTest {
         submitHolderWrite(token);
         west.runUntilIdle();
 
-        assertThat(listWinnerBodies()).hasSize(3000).containsOnly("holder");
-        assertThat(listRows(Table.CONFLICT_WINNERS))
-                .filteredOn(row -> WinnerRows.isContentKey(row.key()))
-                .hasSize(1);
+        assertThat(listWinnerBodies()).hasSize(3000).containsOnly(SHARED_BODY);
+        assertThat(listRows(Table.CONFLICT_COPIES)).hasSize(1);
     }
 
     @Test
@@ -99,27 +101,29 @@ class WinnerContentTest {
         west.runUntilIdle();
 
         assertThat(west.getBody(KEY)).isEqualTo("newest");
-        assertThat(listWinnerBodies()).hasSize(3000).containsOnly("holder");
+        assertThat(listWinnerBodies()).hasSize(3000).containsOnly(SHARED_BODY);
         purgeSince(0);
         assertThat(listRows(Table.CONFLICT_WINNERS)).isEmpty();
+        assertThat(listRows(Table.CONFLICT_COPIES)).isEmpty();
     }
 
     @Test
     void deletesSharedBodyWithItsLastRecord() {
         west.advanceClocks(Duration.ofSeconds(1));
-        west.putDocument(KEY, "winner");
+        west.putDocument(KEY, SHARED_BODY);
         deliverLoser();
         west.runFor(Duration.ofSeconds(1));
         long secondMillis = west.getContext().getWallMillis();
         deliverLoser();
 
         purgeSince(secondMillis);
-        assertThat(listWinnerBodies()).containsExactly("winner");
+        assertThat(listWinnerBodies()).containsExactly(SHARED_BODY);
         purgeSince(0);
         assertThat(listRows(Table.CONFLICT_WINNERS)).isEmpty();
-        assertThat(listRows(Table.CONFLICTS_BY_SEQUENCE)).isEmpty();
+        assertThat(listRows(Table.CONFLICT_COPIES)).isEmpty();
+        assertThat(listRows(Table.CONFLICT_RECORDS)).isEmpty();
         deliverLoser();
-        assertThat(listWinnerBodies()).containsExactly("winner");
+        assertThat(listWinnerBodies()).containsExactly(SHARED_BODY);
     }
 
     @Test
@@ -166,13 +170,14 @@ class WinnerContentTest {
     }
 
     private void submitHolderWrite(long token) {
-        west.submitRequest(new Request.Write(KEY, new Update.Put(0, "holder".getBytes(UTF_8)), Condition.ofCas(token)));
+        west.submitRequest(
+                new Request.Write(KEY, new Update.Put(0, SHARED_BODY.getBytes(UTF_8)), Condition.ofCas(token)));
     }
 
     private void purgeSince(long sinceMillis) {
         west.getPartition()
                 .purgeConflicts(new ConflictFilter(null, null, null, sinceMillis, Long.MAX_VALUE), new Reply());
-        west.runUntilIdle();
+        west.runFor(Duration.ofSeconds(1));
     }
 
     private List<String> listWinnerBodies() {

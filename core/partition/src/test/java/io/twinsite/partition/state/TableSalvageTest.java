@@ -11,10 +11,14 @@ import io.twinsite.partition.testing.TestSite;
 import io.twinsite.partition.testing.TestStream;
 import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.keyvalue.KeySpace;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +26,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TableSalvageTest {
     private static final List<Key> KEYS = List.of(Key.of("a"), Key.of("b"), Key.of("c"));
+
+    /** Too large to be part of a record. */
+    private static final String WINNER_BODY = new BigInteger(32_000, new Random(1)).toString(Character.MAX_RADIX);
 
     private final TestSite east = new TestSite(Site.EAST);
     private AppliedState state;
@@ -31,7 +38,7 @@ class TableSalvageTest {
         var west = new TestSite(Site.WEST);
         KEYS.forEach(key -> west.putDocument(key, "loser"));
         east.runFor(Duration.ofSeconds(1));
-        KEYS.forEach(key -> east.putDocument(key, "winner"));
+        KEYS.forEach(key -> east.putDocument(key, WINNER_BODY));
         TestStream.exchangeMutations(east, west);
         east.flushEngines();
         state = new AppliedState(0, east.getContext());
@@ -45,7 +52,7 @@ class TableSalvageTest {
     @ParameterizedTest
     @CsvSource({"0, 0", "1, 1", "2, 2", "0, 1", "0, 2"})
     void salvagesIntactRowsOfDamagedTable(int damagedIndex, int otherDamagedIndex) {
-        damageRows(Table.CONFLICTS, IntStream.of(damagedIndex, otherDamagedIndex));
+        damageRows(Table.CONFLICT_RECORDS, IntStream.of(damagedIndex, otherDamagedIndex));
         var expectedKeys = new ArrayList<>(KEYS);
         expectedKeys.removeAll(List.of(KEYS.get(damagedIndex), KEYS.get(otherDamagedIndex)));
 
@@ -54,9 +61,21 @@ class TableSalvageTest {
 
     @Test
     void salvagesRecordsWhoseWinnersAreDamaged() {
-        damageRows(Table.CONFLICT_WINNERS, IntStream.range(0, KEYS.size()));
+        damageRows(Table.CONFLICT_COPIES, IntStream.range(0, KEYS.size()));
 
         assertThat(salvageConflictKeys()).isEqualTo(KEYS);
+    }
+
+    @Test
+    void omitsRowsOfUnappliedRangeDeletion() {
+        var rows =
+                state.getTable(Table.CONFLICT_RECORDS).scanRecords(new byte[0], null, KEYS.size(), Integer.MAX_VALUE);
+        var deletion = new Effect.DeleteRange(
+                Table.CONFLICT_RECORDS.getId(),
+                rows.getFirst().key(),
+                rows.getLast().key());
+
+        assertThat(salvageConflictKeys(deletion)).containsExactly(KEYS.getLast());
     }
 
     private void damageRows(Table table, IntStream rowIndexes) {
@@ -66,17 +85,19 @@ class TableSalvageTest {
                 .damageValue(space.createKey(rows.get(index).key())));
     }
 
-    private List<Key> salvageConflictKeys() {
-        var salvage = new TableSalvage(state, Table.CONFLICTS);
+    private List<Key> salvageConflictKeys(Effect... unappliedEffects) {
+        var salvage = new TableSalvage(state, Table.CONFLICT_RECORDS);
+        Stream.of(unappliedEffects).forEach(salvage::applyEffect);
         var loads = new PendingLoads();
-        var items = new ArrayList<SalvagedItem>();
+        var items = new ArrayList<Optional<SalvagedItem>>();
         for (int readCount = 0; readCount < 100 && !salvage.isComplete(); readCount++) {
             items.addAll(salvage.readItems(
                     loads, rows -> ConflictSalvage.decodeRows(state, rows, _ -> null, _ -> Lineage.EMPTY)));
         }
         assertThat(salvage.isComplete()).isTrue();
         return items.stream()
-                .map(item -> ((SalvagedItem.Conflict) item).conflict().key())
+                .map(item ->
+                        ((SalvagedItem.Conflict) item.orElseThrow()).conflict().key())
                 .toList();
     }
 }

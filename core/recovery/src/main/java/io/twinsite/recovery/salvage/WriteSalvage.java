@@ -41,7 +41,10 @@ public final class WriteSalvage implements Salvage {
     private final PendingLoads loads = new PendingLoads();
     private final TableSalvage queues;
     private final TableSalvage conflicts;
-    private final TableSalvage winners;
+    private final TableSalvage copies;
+    private final TableSalvage earlierConflicts;
+    private final TableSalvage earlierWinners;
+    private final boolean mayHaveEarlierConflicts;
     private final ReplicaLineage lineage;
     private long nextSequence;
     private long shippedSequence;
@@ -57,8 +60,11 @@ public final class WriteSalvage implements Salvage {
         this.store = store;
         this.lineage = new ReplicaLineage(state);
         this.queues = new TableSalvage(state, Table.QUEUES);
-        this.conflicts = new TableSalvage(state, Table.CONFLICTS);
-        this.winners = new TableSalvage(state, Table.CONFLICT_WINNERS);
+        this.conflicts = new TableSalvage(state, Table.CONFLICT_RECORDS);
+        this.copies = new TableSalvage(state, Table.CONFLICT_COPIES);
+        this.earlierConflicts = new TableSalvage(state, Table.CONFLICTS);
+        this.earlierWinners = new TableSalvage(state, Table.CONFLICT_WINNERS);
+        this.mayHaveEarlierConflicts = ConflictSalvage.mayIdIndexHoldRecords(state.getHeader());
         this.backlog = state.getStorage().getMutationLog();
         this.shippedSequence = state.getHeader().getValue(HeaderField.TRIMMED_SEQUENCE);
         this.lastBacklogSequence = backlog.getLastSequence();
@@ -109,7 +115,8 @@ public final class WriteSalvage implements Salvage {
         List<Effect> effects = EntryCodec.readEffects(entry);
         effects.forEach(this::registerDictionary);
         effects.forEach(lineage::applyEffect);
-        List.of(queues, conflicts, winners).forEach(table -> effects.forEach(table::applyEffect));
+        List.of(queues, conflicts, copies, earlierConflicts, earlierWinners)
+                .forEach(table -> effects.forEach(table::applyEffect));
         saveWrites(EntryCodec.readLocalWrites(entry).stream()
                 .filter(write -> write.sequence() > shippedSequence)
                 .filter(write -> write.sequence() > lastBacklogSequence || write.sequence() >= firstUnreadableSequence)
@@ -123,7 +130,10 @@ public final class WriteSalvage implements Salvage {
         if (!saveTables()) {
             return false;
         }
-        long totalUnreadableCount = unreadableCount + queues.getUnreadableCount() + conflicts.getUnreadableCount();
+        long totalUnreadableCount = unreadableCount
+                + queues.getUnreadableCount()
+                + conflicts.getUnreadableCount()
+                + earlierConflicts.getUnreadableCount();
         if (file == null && totalUnreadableCount == 0) {
             return true;
         }
@@ -150,15 +160,26 @@ public final class WriteSalvage implements Salvage {
     /** Returns whether no row remains. */
     private boolean saveTables() {
         for (int readCount = 0; canRead(readCount) && !areTablesSaved(); readCount++) {
-            saveItems(
-                    queues.isComplete()
-                            ? conflicts.readItems(
-                                    loads,
-                                    rows -> ConflictSalvage.decodeRows(
-                                            state, rows, winners::findUnappliedValue, lineage::summarizeForConflict))
-                            : readQueuedWrites());
+            if (!queues.isComplete()) {
+                saveItems(readQueuedWrites());
+            } else if (mayHaveEarlierConflicts && !earlierConflicts.isComplete()) {
+                saveItems(readConflicts(earlierConflicts, earlierWinners));
+            } else {
+                saveItems(readConflicts(conflicts, copies));
+            }
         }
         return areTablesSaved();
+    }
+
+    private List<SalvagedItem> readConflicts(TableSalvage records, TableSalvage winners) {
+        return records
+                .readItems(
+                        loads,
+                        rows -> ConflictSalvage.decodeRows(
+                                state, rows, winners::findUnappliedValue, lineage::summarizeForConflict))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     private boolean areTablesSaved() {

@@ -221,7 +221,7 @@ final class BufferedPartition implements PartitionStorage {
         shard.requestFlush();
     }
 
-    private byte[] getRetainedHeader() {
+    byte[] getRetainedHeader() {
         return suspendedState == null ? getHeader() : suspendedState.header();
     }
 

@@ -53,6 +53,11 @@ final class BufferedRangeRepair implements RangeRepair, BufferedComponent {
     }
 
     @Override
+    public byte[] getResumableHeader() {
+        return partition.getRetainedHeader();
+    }
+
+    @Override
     public List<KeyRange> listLostRanges() {
         KeyRange backlogRange = getBacklogRange(partition.getMutationLog().getFirstSequence());
         return Objects.requireNonNullElse(store.listLostRanges(mutationSpace.partition()), List.<KeyRange>of()).stream()

@@ -2,6 +2,7 @@ package io.twinsite.storage.engine;
 
 import io.twinsite.model.HeapSizes;
 import io.twinsite.storage.DamagedPartitionException;
+import io.twinsite.storage.KeyRange;
 import io.twinsite.storage.RecordTable;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.keyvalue.FrozenChanges;
@@ -56,6 +57,12 @@ final class BufferedTable implements RecordTable, BufferedComponent {
     @Override
     public void deleteRecord(byte[] key) {
         putRecord(key, WriteBuffer.DELETED);
+    }
+
+    @Override
+    public void deleteRange(byte[] fromKey, byte[] toKey) {
+        buffer.deleteRange(new KeyRange(space.createKey(fromKey), space.createKey(toKey)));
+        unflushedBytes.addBytes(HEAP_BYTES_PER_CHANGE + fromKey.length + toKey.length);
     }
 
     @Override

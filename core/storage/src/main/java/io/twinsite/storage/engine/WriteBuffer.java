@@ -1,5 +1,6 @@
 package io.twinsite.storage.engine;
 
+import io.twinsite.storage.KeyRange;
 import io.twinsite.storage.TableRecord;
 import io.twinsite.storage.keyvalue.KeySpace;
 import io.twinsite.storage.keyvalue.KeyValueReader;
@@ -16,6 +17,7 @@ final class WriteBuffer implements KeyValueReader {
     static final byte[] DELETED = new byte[0];
 
     private final TreeMap<byte[], byte[]> changes = new TreeMap<>(Arrays::compareUnsigned);
+    private final DeletedRanges deletedRanges = new DeletedRanges();
     private final boolean hidesBase;
     private KeyValueReader base;
 
@@ -29,8 +31,15 @@ final class WriteBuffer implements KeyValueReader {
         return changes.put(key, value);
     }
 
+    void deleteRange(KeyRange range) {
+        if (!range.isEmpty()) {
+            changes.subMap(range.fromKey(), range.toKey()).clear();
+            deletedRanges.addRange(range);
+        }
+    }
+
     boolean hasChanges() {
-        return hidesBase || !changes.isEmpty();
+        return hidesBase || !changes.isEmpty() || !deletedRanges.isEmpty();
     }
 
     void setBase(KeyValueReader newBase) {
@@ -42,6 +51,7 @@ final class WriteBuffer implements KeyValueReader {
         var copy = new WriteBuffer(
                 base instanceof WriteBuffer frozen ? frozen.copyOnto(storeSnapshot) : storeSnapshot, hidesBase);
         copy.changes.putAll(changes);
+        deletedRanges.listRanges().forEach(copy.deletedRanges::addRange);
         return copy;
     }
 
@@ -49,6 +59,7 @@ final class WriteBuffer implements KeyValueReader {
         if (hidesBase) {
             batch.deleteRange(space.getStartKey(), space.getEndKey());
         }
+        deletedRanges.listRanges().forEach(range -> batch.deleteRange(range.fromKey(), range.toKey()));
         changes.forEach((key, value) -> {
             if (value == DELETED) {
                 batch.deleteValue(key);
@@ -62,7 +73,7 @@ final class WriteBuffer implements KeyValueReader {
     public byte @Nullable [] getValue(byte[] key) {
         byte[] value = changes.get(key);
         if (value == null) {
-            return hidesBase ? null : base.getValue(key);
+            return hidesBase || deletedRanges.findEndKey(key) != null ? null : base.getValue(key);
         }
         return value == DELETED ? null : value;
     }
@@ -71,7 +82,7 @@ final class WriteBuffer implements KeyValueReader {
     public Cursor openCursor(byte[] fromKey, byte[] toKey) {
         return new MergingCursor(
                 changes.subMap(fromKey, toKey).entrySet().iterator(),
-                hidesBase ? () -> null : base.openCursor(fromKey, toKey));
+                hidesBase ? () -> null : deletedRanges.openCursorAround(base, fromKey, toKey));
     }
 
     private static final class MergingCursor implements Cursor {

@@ -10,6 +10,13 @@ import java.util.Arrays;
  * @param spaceId a record table's ID, or one of this class's constants
  */
 public record KeySpace(int partition, int spaceId) {
+    /** The table with one row for each conflict record, whose deletions therefore count the purged records. */
+    public static final int CONFLICT_IDS = 0;
+
+    // The two tables whose values are large, and are deleted in about the order of their writing.
+    public static final int CONFLICT_RECORDS = 12;
+    public static final int CONFLICT_COPIES = 7;
+
     public static final int PARTITION_STATE = 16;
     public static final int MUTATIONS = 17;
     public static final int INDEX_BLOCKS = 19;

@@ -74,7 +74,7 @@ public final class RocksConfiguration implements AutoCloseable {
     private boolean isReadOnly;
 
     /**
-     * Configures a default family, which holds the record tables, and a family for spilled mutations.
+     * Configures a default family, which holds most record tables, and families for spilled mutations and conflict records.
      *
      * @param cacheBytes the memory for the memtables and for all blocks of tables, indexes and filters included
      */
@@ -89,6 +89,12 @@ public final class RocksConfiguration implements AutoCloseable {
         // move only its keys, and leave the disk to the write-ahead log. SpaceReclaimer handles the exceptions.
         separateLargeValues(addTieredFamily("mutations", KeySpace.MUTATIONS))
                 .setMinBlobSize(MIN_MUTATION_BLOB_BYTES)
+                .setEnableBlobGarbageCollection(false);
+        // A flush writes the new records of all partitions to one blob file, so a purge by time frees whole files.
+        separateLargeValues(addFamily("conflicts", KeySpace.CONFLICT_RECORDS, KeySpace.CONFLICT_COPIES)
+                        .setCompressionType(CompressionType.LZ4_COMPRESSION))
+                .setMinBlobSize(0)
+                .setBlobFileSize(MEMTABLE_BYTES)
                 .setEnableBlobGarbageCollection(false);
     }
 

@@ -13,16 +13,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -40,6 +43,7 @@ public class RocksStore implements KeyValueStore {
     private final RocksDB database;
     private final Reader latestReader;
     private final SpaceReclaimer spaceReclaimer;
+    private final PurgeReclaimer purgeReclaimer;
     private final CommitMarker commitMarker;
     private final LostRangeFiles lostRangeFiles;
     private final Set<String> uncorrectableErrors = ConcurrentHashMap.newKeySet();
@@ -66,7 +70,7 @@ public class RocksStore implements KeyValueStore {
             database = TableBlocks.readCorrected(
                     directory,
                     () -> configuration.isReadOnly()
-                            ? RocksDB.openReadOnly(options, directory.toString(), configuration.getFamilies(), families)
+                            ? openReadOnly(options)
                             : RocksDB.open(options, directory.toString(), configuration.getFamilies(), families));
         } catch (RocksDBException exception) {
             configuration.close();
@@ -77,6 +81,8 @@ public class RocksStore implements KeyValueStore {
         }
         latestReader = new Reader(null);
         spaceReclaimer = new SpaceReclaimer(database, minCompactionDelay);
+        purgeReclaimer =
+                new PurgeReclaimer(database, directory, spaceReclaimer, families.getFirst(), getConflictFamily());
         if (!configuration.areCompactionsEnabled()) {
             spaceReclaimer.suspendCompactions();
         }
@@ -89,11 +95,29 @@ public class RocksStore implements KeyValueStore {
                 ProtectedFile.deleteObsoleteParity(directory, Set.of());
                 // The previous process may have ended before a compaction that it had scheduled.
                 spaceReclaimer.scheduleCompaction(getBacklogFamily());
+                purgeReclaimer.resumeAfterStart();
             }
         } catch (StorageException exception) {
             close();
             throw exception;
         }
+    }
+
+    // An earlier release's database lacks a family, which this mode cannot create. Its keys are absent from any other.
+    private RocksDB openReadOnly(DBOptions options) throws RocksDBException {
+        List<byte[]> storedNames;
+        try (var defaultOptions = new Options()) {
+            storedNames = RocksDB.listColumnFamilies(defaultOptions, directory.toString());
+        }
+        List<ColumnFamilyDescriptor> storedFamilies = configuration.getFamilies().stream()
+                .filter(family -> storedNames.stream().anyMatch(name -> Arrays.equals(name, family.getName())))
+                .toList();
+        var handles = new ArrayList<ColumnFamilyHandle>();
+        var opened = RocksDB.openReadOnly(options, directory.toString(), storedFamilies, handles);
+        configuration
+                .getFamilies()
+                .forEach(family -> families.add(handles.get(Math.max(0, storedFamilies.indexOf(family)))));
+        return opened;
     }
 
     @Override
@@ -226,6 +250,7 @@ public class RocksStore implements KeyValueStore {
         if (isScarce && !isSpaceScarce) {
             spaceReclaimer.startCompaction(getBacklogFamily());
             spaceReclaimer.scheduleCompaction(families.getFirst());
+            spaceReclaimer.scheduleCompaction(getConflictFamily());
         }
         isSpaceScarce = isScarce;
     }
@@ -259,6 +284,10 @@ public class RocksStore implements KeyValueStore {
 
     private ColumnFamilyHandle getBacklogFamily() {
         return families.get(configuration.getFamilyIndex(KeySpace.MUTATIONS));
+    }
+
+    private ColumnFamilyHandle getConflictFamily() {
+        return families.get(configuration.getFamilyIndex(KeySpace.CONFLICT_RECORDS));
     }
 
     private void runOperation(RocksOperation operation) {
@@ -299,8 +328,11 @@ public class RocksStore implements KeyValueStore {
         @Override
         public void deleteValue(byte[] key) {
             runOperation(() -> batch.delete(getFamily(key), key));
-            if (isSpaceScarce && getFamily(key).equals(families.getFirst())) {
-                spaceReclaimer.scheduleCompaction(families.getFirst());
+            if (isSpaceScarce && KeySpace.getSpaceId(key) <= KeySpace.PARTITION_STATE) {
+                spaceReclaimer.scheduleCompaction(getFamily(key));
+            }
+            if (KeySpace.getSpaceId(key) == KeySpace.CONFLICT_IDS) {
+                purgeReclaimer.countPurgedRecord();
             }
             scheduleBlobReclamation(key);
         }
@@ -311,7 +343,7 @@ public class RocksStore implements KeyValueStore {
             var range = new KeyRange(fromKey, toKey);
             if (isSpaceScarce || getFamily(fromKey).equals(getBacklogFamily())) {
                 spaceReclaimer.scheduleCompaction(getFamily(fromKey));
-            } else {
+            } else if (range.equals(KeySpace.ofKey(fromKey).getRange())) {
                 runOperation(() -> spaceReclaimer.scheduleRangeCompaction(getFamily(fromKey), range));
             }
             acceptLoss(range);

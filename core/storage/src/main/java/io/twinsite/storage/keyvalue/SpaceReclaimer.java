@@ -38,18 +38,36 @@ final class SpaceReclaimer implements AutoCloseable {
     private static final long BLOB_BYTES_PER_ADDITIONAL_FILE = 8L << 20;
 
     /** A family is compacted once range deletions have removed this share of it. */
-    private static final double MAX_DELETED_SHARE = 0.25;
+    static final double MAX_DELETED_SHARE = 0.25;
 
     private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {-1, -1, -1});
 
     private final RocksDB database;
     private final CompactRangeOptions options = new CompactRangeOptions().setExclusiveManualCompaction(false);
+    private final CompactRangeOptions rewriteOptions = new CompactRangeOptions()
+            .setExclusiveManualCompaction(false)
+            .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
+    private final Map<ColumnFamilyHandle, RewriteRule> rewriteRules = new ConcurrentHashMap<>();
     private final Set<ColumnFamilyHandle> scheduledFamilies = ConcurrentHashMap.newKeySet();
     private final ScheduledThreadPoolExecutor scheduler = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("engine-reclaim").daemon().factory());
     private final Map<ColumnFamilyHandle, Double> deletedShareByFamily = new ConcurrentHashMap<>();
     private final long minDelayNanos;
     private volatile long delayNanos;
+
+    /** Decides whether a family's live blobs are copied to new files. */
+    @FunctionalInterface
+    interface RewriteRule {
+        boolean shouldRewrite(BlobFiles files);
+    }
+
+    /** The blob files of one family. {@code totalBytes} includes the garbage. */
+    record BlobFiles(long fileCount, long totalBytes, long garbageBytes) {
+        boolean isFragmented(int toleratedFileCount) {
+            return garbageBytes * BLOB_BYTES_PER_TOLERATED_GARBAGE_BYTE > totalBytes
+                    || fileCount > toleratedFileCount + totalBytes / BLOB_BYTES_PER_ADDITIONAL_FILE;
+        }
+    }
 
     SpaceReclaimer(RocksDB database, Duration minDelay) {
         this.minDelayNanos = minDelay.toNanos();
@@ -61,11 +79,25 @@ final class SpaceReclaimer implements AutoCloseable {
     /** Cancels the running compaction and all later ones. */
     void suspendCompactions() {
         options.setCanceled(true);
+        rewriteOptions.setCanceled(true);
+    }
+
+    void setRewriteRule(ColumnFamilyHandle family, RewriteRule rule) {
+        rewriteRules.put(family, rule);
+    }
+
+    Duration getMinDelay() {
+        return Duration.ofNanos(minDelayNanos);
+    }
+
+    /** Runs {@code task} on the thread of the compactions, after their delay. */
+    void scheduleTask(Runnable task) {
+        var _ = scheduler.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
     }
 
     void scheduleCompaction(ColumnFamilyHandle family) {
         if (scheduledFamilies.add(family)) {
-            var _ = scheduler.schedule(() -> compactFamily(family), delayNanos, TimeUnit.NANOSECONDS);
+            scheduleTask(() -> compactFamily(family));
         }
     }
 
@@ -81,7 +113,7 @@ final class SpaceReclaimer implements AutoCloseable {
         long blobBytes = database.getLongProperty(family, "rocksdb.live-blob-file-size");
         // That option is the size of the newest tables.
         if (share * (familyBytes + blobBytes) >= database.getOptions(family).maxBytesForLevelBase()) {
-            var _ = scheduler.schedule(() -> compactRange(family, range), delayNanos, TimeUnit.NANOSECONDS);
+            scheduleTask(() -> compactRange(family, range));
         } else if (deletedShareByFamily.merge(family, share, Double::sum) >= MAX_DELETED_SHARE) {
             scheduleCompaction(family);
         }
@@ -97,6 +129,7 @@ final class SpaceReclaimer implements AutoCloseable {
         suspendCompactions();
         scheduler.close();
         options.close();
+        rewriteOptions.close();
     }
 
     void compactFamily(ColumnFamilyHandle family) {
@@ -132,17 +165,19 @@ final class SpaceReclaimer implements AutoCloseable {
     }
 
     private void rewriteBlobFilesIfFragmented(ColumnFamilyHandle family) throws RocksDBException {
-        long garbageBytes = database.getLongProperty(family, "rocksdb.live-blob-file-garbage-size");
-        long blobBytes = database.getLongProperty(family, "rocksdb.live-blob-file-size");
-        long fileCount = database.getLongProperty(family, "rocksdb.num-blob-files");
-        if (garbageBytes * BLOB_BYTES_PER_TOLERATED_GARBAGE_BYTE <= blobBytes
-                && fileCount <= TOLERATED_BLOB_FILE_COUNT + blobBytes / BLOB_BYTES_PER_ADDITIONAL_FILE) {
+        var files = new BlobFiles(
+                database.getLongProperty(family, "rocksdb.num-blob-files"),
+                database.getLongProperty(family, "rocksdb.live-blob-file-size"),
+                database.getLongProperty(family, "rocksdb.live-blob-file-garbage-size"));
+        RewriteRule rule = rewriteRules.get(family);
+        if (rule == null ? !files.isFragmented(TOLERATED_BLOB_FILE_COUNT) : !rule.shouldRewrite(files)) {
             return;
         }
         boolean wasEnabled = database.getOptions(family).enableBlobGarbageCollection();
         setBlobGarbageCollection(family, true);
         try {
-            database.compactRange(family, null, null, options);
+            // A leveled family has no table above its last level now, and would have nothing to compact.
+            database.compactRange(family, null, null, rule == null ? options : rewriteOptions);
         } finally {
             setBlobGarbageCollection(family, wasEnabled);
         }

@@ -33,7 +33,7 @@ class RocksDamageTest {
     private static final int PARTITION_COUNT = 8;
 
     /** A table that the model does not use. Its records give each partition blocks of its own. */
-    private static final int PADDING_TABLE_ID = 7;
+    private static final int PADDING_TABLE_ID = 8;
 
     @TempDir
     private Path directory;
