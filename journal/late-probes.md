@@ -16,3 +16,18 @@
 A first fix passed such a write if the nodes' `lock_drain` histograms were clean. An independent review showed that to be weaker than P4: they reset at a restart, and omit unfinished drains and a late expiry.
 
 **Test.** `LockDeadlineCheckTest`.
+
+## After the restart of a whole site
+
+`bin/test-upgrade` failed with 27 to 57 unconfirmed writes on a busy machine. Release 0.3.0 on both sides failed in the same way, with 35. A log of
+every probe showed that the reads were late. No read that started over 6 s after the site's return found its write unresolved.
+
+| Cause | Change | Unconfirmed afterwards |
+|---|---|--:|
+| The interval between reads was an eighth of the time since the lock's end, including the downtime, so up to 7 s | It follows the time that counts for P4, and includes a failed read's duration (`ReplicationProbeTest`) | 32 |
+| Wrong guess: probes waited in their client, behind the 25,000 requests that the load had queued | They overtook that queue. Dropped | 28 |
+| The cold site refused most attempts for about 10 s, while it served those requests, the backlog and the importers | Probes have their own connections, and the port sheds load per connection | |
+| A probe waited for the answer to a later lock request, which was refused too | It waits only for a request that may have preceded the write's arrival | 0, with both |
+
+The passing run had a load average of about 100, and its longest delay was 8.6 s, so the margin on such a machine is small.
+One write in an earlier run was reported as late, by a read 11.8 s after the site's return. That did not recur, and its cause is unknown.

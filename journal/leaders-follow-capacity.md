@@ -26,6 +26,13 @@ has the rules. They only start ordinary transfers, so no measurement affects saf
 slowest for the moment, and the others show a low delay. Cold JVMs on a shared machine moved 21 of 128 leaderships in their
 first 20 s that way. A shard that was overloaded within 3 s therefore takes nothing.
 
+**The hold outlasted the fault.** In one run on an overloaded machine, a node that had recovered led 8 partitions for 16 s, beside peers
+with 25 and 31 and a p99 of 2 s. Only the first 10 s of a hold now keep a shard from relieving an overloaded peer.
+
+**Refusals hide the delay.** Admission keeps its queue short once it refuses requests, so a refusing shard reports at least 100 ms.
+
+The results below predate these two changes.
+
 ## Results
 
 One idle 32-core machine, 2 × 3 nodes on two cores each, 64 partitions, and three alternating runs without an AOT cache. Each run

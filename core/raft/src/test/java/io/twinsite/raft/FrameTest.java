@@ -78,7 +78,7 @@ class FrameTest {
             new Message.TermStarts(List.of(new LogPosition(3, 9), new LogPosition(1, 2))),
             new SnapshotAborted(14));
     private static final Frame FRAME = new Frame(
-            new FrameHeader(1, 2, 3, 4, true, new ShardLoad(5, 60_000, true), false, 0, true),
+            new FrameHeader(1, 2, 3, 4, true, new ShardLoad(5, 60_000, true, false), false, 0, true),
             MESSAGES.stream()
                     .map(message -> new Envelope(1_023, HISTORY_ID, TERM, message))
                     .toList());

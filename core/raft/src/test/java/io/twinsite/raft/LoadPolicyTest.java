@@ -69,9 +69,21 @@ class LoadPolicyTest {
         assertThat(declineSeconds).containsExactly(10L, 20L, 40L, 40L);
     }
 
+    @Test
+    void relievesOverloadedPeerWhileItStillDeclinesReturns() {
+        policy.recordShedding(nowMillis);
+        runBusyTicks(1_100, PUNCTUAL_TICK_MILLIS);
+        policy.recordShedding(nowMillis);
+
+        runBusyTicks(1_100, PUNCTUAL_TICK_MILLIS);
+
+        assertThat(policy.getLoad().acceptsLoad()).isTrue();
+        assertThat(policy.getLoad().acceptsReturns()).isFalse();
+    }
+
     private long measureDeclineSeconds() {
         long startMillis = nowMillis;
-        while (!policy.getLoad().acceptsLoad()) {
+        while (!policy.getLoad().acceptsReturns()) {
             runBusyTicks(1, PUNCTUAL_TICK_MILLIS);
         }
         return MILLISECONDS.toSeconds(nowMillis - startMillis);

@@ -71,13 +71,15 @@ public final class LoadPolicy {
         rampStepMillis = hasLoadedPeer || peak.operationsPerSecond() > 0
                 ? (long) (stepMillis * Math.min(1, peak.busyFraction() / BUSY_FRACTION))
                 : 0;
-        load = new ShardLoad(peak.delayMillis(), peak.operationsPerSecond(), acceptsLoad(nowMillis));
+        load = new ShardLoad(
+                peak.delayMillis(), peak.operationsPerSecond(), acceptsLoad(nowMillis), acceptsReturns(nowMillis));
     }
 
     /** Announces the end of a step of the ramp, which may be shorter than a sample. */
     public void updateAcceptance(long nowMillis) {
         if (load.acceptsLoad() != acceptsLoad(nowMillis)) {
-            load = new ShardLoad(load.delayMillis(), load.operationsPerSecond(), acceptsLoad(nowMillis));
+            load = new ShardLoad(
+                    load.delayMillis(), load.operationsPerSecond(), acceptsLoad(nowMillis), acceptsReturns(nowMillis));
         }
     }
 
@@ -87,8 +89,9 @@ public final class LoadPolicy {
         updateAcceptance(nowMillis);
     }
 
-    /** Declines leaderships until this shard has not been overloaded for the hold time. */
+    /** Declines returns until this shard has not been overloaded for the hold time, and all load for the shortest one. */
     public void recordShedding(long nowMillis) {
+        declineEndMillis = Math.max(declineEndMillis, nowMillis + MIN_HOLD_MILLIS);
         if (nowMillis >= holdEndMillis) {
             holdMillis = nowMillis - holdEndMillis < BACKOFF_RESET_MILLIS
                     ? Math.min(2 * holdMillis, MAX_HOLD_MILLIS)
@@ -109,7 +112,7 @@ public final class LoadPolicy {
     }
 
     public boolean canReturnTo(ShardLoad peer) {
-        return peer.acceptsLoad()
+        return peer.acceptsReturns()
                 && (load.operationsPerSecond() == 0
                         || peer.delayMillis()
                                 <= Math.max(LOW_DELAY_MILLIS, (long) MAX_RETURN_RATIO * load.delayMillis()));
@@ -128,6 +131,10 @@ public final class LoadPolicy {
     }
 
     private boolean acceptsLoad(long nowMillis) {
-        return nowMillis >= Math.max(declineEndMillis, holdEndMillis);
+        return nowMillis >= declineEndMillis;
+    }
+
+    private boolean acceptsReturns(long nowMillis) {
+        return acceptsLoad(nowMillis) && nowMillis >= holdEndMillis;
     }
 }

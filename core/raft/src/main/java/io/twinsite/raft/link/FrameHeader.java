@@ -29,6 +29,7 @@ public record FrameHeader(
     private static final int ACCEPTS_LOAD_FLAG = 2;
     private static final int URGENT_FLAG = 4;
     private static final int LAST_FRAGMENT_FLAG = 8;
+    private static final int ACCEPTS_RETURNS_FLAG = 16;
 
     public boolean hasWholeBody() {
         return fragmentOffset == 0 && isLastFragment;
@@ -42,6 +43,7 @@ public record FrameHeader(
         writer.writeVarLong(echoedSequence);
         writer.writeByte((isLeadershipEligible ? ELIGIBLE_FLAG : 0)
                 | (load.acceptsLoad() ? ACCEPTS_LOAD_FLAG : 0)
+                | (load.acceptsReturns() ? ACCEPTS_RETURNS_FLAG : 0)
                 | (isUrgent ? URGENT_FLAG : 0)
                 | (isLastFragment ? LAST_FRAGMENT_FLAG : 0));
         writer.writeVarLong(load.delayMillis());
@@ -60,7 +62,8 @@ public record FrameHeader(
         long sequence = reader.readCounter();
         long echoedSequence = reader.readCounter();
         int flags = reader.readByte();
-        if ((flags & ~(ELIGIBLE_FLAG | ACCEPTS_LOAD_FLAG | URGENT_FLAG | LAST_FRAGMENT_FLAG)) != 0) {
+        if ((flags & ~(ELIGIBLE_FLAG | ACCEPTS_LOAD_FLAG | ACCEPTS_RETURNS_FLAG | URGENT_FLAG | LAST_FRAGMENT_FLAG))
+                != 0) {
             throw new MalformedDataException("unknown Raft frame flags: flags=" + flags);
         }
         return new FrameHeader(
@@ -69,7 +72,11 @@ public record FrameHeader(
                 sequence,
                 echoedSequence,
                 (flags & ELIGIBLE_FLAG) != 0,
-                new ShardLoad(reader.readVarInt(), reader.readVarInt(), (flags & ACCEPTS_LOAD_FLAG) != 0),
+                new ShardLoad(
+                        reader.readVarInt(),
+                        reader.readVarInt(),
+                        (flags & ACCEPTS_LOAD_FLAG) != 0,
+                        (flags & ACCEPTS_RETURNS_FLAG) != 0),
                 (flags & URGENT_FLAG) != 0,
                 reader.readVarInt(),
                 (flags & LAST_FRAGMENT_FLAG) != 0);
