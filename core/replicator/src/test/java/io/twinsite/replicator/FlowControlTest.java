@@ -190,6 +190,21 @@ class FlowControlTest {
     }
 
     @Test
+    void keepsUpWithSourceWhileTargetIsOverloadedHalfOfTheTime() {
+        var sites = new SimulatedSites(1, 1);
+        SlowStore target = sites.west.stores.getFirst();
+        target.nearOverload = true;
+
+        for (int step = 0; step < 600; step++) {
+            target.overloaded = step % 20 < 10;
+            sites.writeRandomKeys(sites.east, 50, 1_000_000, 300);
+            sites.advanceTime(Duration.ofMillis(50));
+        }
+
+        assertThat(target.resolvedSequences).as("30 s of 1,000 writes per second").hasSizeGreaterThan(28_500);
+    }
+
+    @Test
     void keepsUpWithSourceButDelaysBacklogWhileTargetIsNearOverload() {
         var sites = new SimulatedSites(1, 1);
         SlowStore target = sites.west.stores.getFirst();

@@ -139,6 +139,11 @@ final class RequestExecutor implements AdmissionController.Host {
         return partition == null ? 0 : partition.estimateStoredBytes(key);
     }
 
+    @Override
+    public boolean hasEngineRoom() {
+        return !context.getStorage().isNearPressure();
+    }
+
     // A lock's queue stores the raw body, and a holder's write must not wait.
     @Override
     public boolean shouldCompress(Request request) {

@@ -26,6 +26,15 @@ public final class MessageAdmission {
     /** The unused guarantee that a turn inherits, which lets the frames that a short pause delayed pass at once. */
     private static final double MAX_BURST_SECONDS = 0.1;
 
+    /** The guarantee that a waiting stream keeps for later. Local writes would otherwise gain on it with every overload. */
+    private static final double MAX_ARREARS_SECONDS = 5;
+
+    /** Arrears become available at this multiple of the guaranteed rate, which keeps the turns short. */
+    private static final double ARREARS_RATE_FACTOR = 2;
+
+    /** Outlasts the interval between two flushes of an overloaded store. */
+    private static final long ARREARS_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     /** A smaller message comes from a stream without a backlog. It waits for no commit, and may overtake larger ones. */
     private static final int SMALL_MESSAGE_BYTES = 8 << 10;
 
@@ -69,7 +78,9 @@ public final class MessageAdmission {
 
     private long latestCommittedStartNanos = Long.MIN_VALUE;
     private double guaranteedCount;
+    private double arrearsCount;
     private long turnStartNanos;
+    private long lastWaitNanos = Long.MIN_VALUE;
 
     /** The first session that found no memory. It goes next. */
     private @Nullable InboundSession waitingSession;
@@ -85,7 +96,13 @@ public final class MessageAdmission {
     public void startTurn(long sourceMutationsPerSecond, long nowNanos) {
         double rate = (double) sourceMutationsPerSecond * GUARANTEED_RATE_FACTOR;
         double elapsedSeconds = Math.clamp((double) (nowNanos - turnStartNanos) / NANOS_PER_SECOND, 0, 1);
-        guaranteedCount = Math.min(guaranteedCount, rate * MAX_BURST_SECONDS) + rate * elapsedSeconds;
+        double burstCount = rate * MAX_BURST_SECONDS;
+        // Positive if the guarantee went unused.
+        double transferredCount = Math.max(
+                guaranteedCount - burstCount, -Math.min(arrearsCount, rate * elapsedSeconds * ARREARS_RATE_FACTOR));
+        boolean isBehind = lastWaitNanos > nowNanos - ARREARS_RETENTION_NANOS;
+        arrearsCount = isBehind ? Math.min(arrearsCount + transferredCount, rate * MAX_ARREARS_SECONDS) : 0;
+        guaranteedCount += rate * elapsedSeconds - transferredCount;
         committedBacklogBytes *= BACKLOG_QUEUE_SECONDS / (BACKLOG_QUEUE_SECONDS + elapsedSeconds);
         turnStartNanos = nowNanos;
         pendingBatches.removeIf(batch -> trySettleBatch(batch, nowNanos));
@@ -93,7 +110,11 @@ public final class MessageAdmission {
 
     /** Returns whether this turn has time for {@code message}, and the earlier batches have committed far enough. */
     boolean canDeliver(TargetStore target, Message message) {
-        if (target.isOverloaded() || (guaranteedCount <= 0 && !workQueue.hasBudget())) {
+        if (target.isOverloaded()) {
+            lastWaitNanos = turnStartNanos;
+            return false;
+        }
+        if (guaranteedCount <= 0 && !workQueue.hasBudget()) {
             return false;
         }
         if (isSmall(message)) {
@@ -108,6 +129,7 @@ public final class MessageAdmission {
     /** Returns whether there is memory for a message of {@code sizeBytes}. Any size passes once the others have committed. */
     boolean tryAdmitMessage(InboundSession session, long sizeBytes) {
         if (sizeBytes > LARGE_MESSAGE_BYTES && !session.target.hasRoomFor(memory.getUsedBytes(), sizeBytes)) {
+            lastWaitNanos = turnStartNanos;
             return false;
         }
         boolean isNext = waitingSession == null || waitingSession == session;

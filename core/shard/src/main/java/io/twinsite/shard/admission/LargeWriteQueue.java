@@ -2,6 +2,8 @@ package io.twinsite.shard.admission;
 
 import static io.twinsite.shard.admission.RequestSizes.estimateHeapBytes;
 import static io.twinsite.shard.admission.RequestSizes.getBodyBytes;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.twinsite.model.Key;
@@ -29,6 +31,18 @@ final class LargeWriteQueue {
     static final int MAX_WAITING_BYTES = 128 << 20;
     static final int PAUSE_PER_COMMIT_TIME = 4;
 
+    /** A larger write waits for room in the engine, like the other site's. It could otherwise outrun its replication. */
+    static final int MAX_SMALL_BODY_BYTES = 16 << 10;
+
+    /** Writes that wait for room are refused once there has been none for this long. */
+    static final long ROOM_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+    private static final long ROOM_POLL_NANOS = MILLISECONDS.toNanos(10);
+    private static final Response.Failure NO_ROOM = new Response.Failure(
+            ErrorCode.OVERLOADED,
+            "large writes arrive faster than the storage engine flushes them: wait_ms exceeds limit="
+                    + NANOSECONDS.toMillis(ROOM_TIMEOUT_NANOS));
+
     private static final int WINDOW_BYTES = 1 << 20;
     private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(4);
 
@@ -41,6 +55,11 @@ final class LargeWriteQueue {
 
         /** Runs {@code action} as a later input of the shard. */
         void runAfterDelay(long delayNanos, Runnable action);
+
+        /** Returns false while the engine's remaining room is left to small writes. */
+        default boolean hasEngineRoom() {
+            return true;
+        }
 
         /** Returns about the stored size of the document. */
         int estimateStoredBytes(Key key);
@@ -67,6 +86,7 @@ final class LargeWriteQueue {
     private int windowUsedBytes;
     private boolean hasSeenSmallRequest;
     private boolean isScanningHead;
+    private boolean isAwaitingRoom;
 
     /** Whether {@link #flushKey} has taken the request that is being scanned. */
     private boolean isScanObsolete;
@@ -128,7 +148,7 @@ final class LargeWriteQueue {
             return;
         }
         enqueueRequest(new WaitingRequest(request, callback, Math.max(bodyBytes, estimateHeapBytes(request))));
-        if (needsScan) {
+        if (needsScan || lacksRoom(bodyBytes)) {
             startWaitingRequests();
         }
     }
@@ -173,6 +193,9 @@ final class LargeWriteQueue {
             Request request = waitingRequests.getFirst().request();
             int bodyBytes = estimateBodyBytes(request);
             if (!canStart(bodyBytes)) {
+                if (!isAwaitingRoom && lacksRoom(bodyBytes)) {
+                    awaitRoom(host.getMonotonicNanos() + ROOM_TIMEOUT_NANOS);
+                }
                 return;
             }
             if (needsScan(request, bodyBytes)) {
@@ -190,6 +213,23 @@ final class LargeWriteQueue {
                 startHead(request, bodyBytes);
             }
         }
+    }
+
+    private void awaitRoom(long deadlineNanos) {
+        isAwaitingRoom = true;
+        host.runAfterDelay(ROOM_POLL_NANOS, () -> {
+            if (host.hasEngineRoom()) {
+                isAwaitingRoom = false;
+                startWaitingRequests();
+                return;
+            }
+            while (host.getMonotonicNanos() >= deadlineNanos && !isScanningHead && !waitingRequests.isEmpty()) {
+                WaitingRequest waiting = waitingRequests.removeFirst();
+                releaseWaitingBytes(waiting);
+                waiting.callback().accept(NO_ROOM);
+            }
+            awaitRoom(deadlineNanos);
+        });
     }
 
     private void startHead(Request request, int bodyBytes) {
@@ -211,7 +251,12 @@ final class LargeWriteQueue {
     }
 
     private boolean canStart(int bodyBytes) {
-        return windowUsedBytes < WINDOW_BYTES || bodyBytes < MIN_LARGE_BODY_BYTES;
+        return (windowUsedBytes < WINDOW_BYTES || bodyBytes < MIN_LARGE_BODY_BYTES) && !lacksRoom(bodyBytes);
+    }
+
+    // A queue without pauses holds writes with a lock's deadline.
+    private boolean lacksRoom(int bodyBytes) {
+        return bodyBytes > MAX_SMALL_BODY_BYTES && shardCount > 0 && !host.hasEngineRoom();
     }
 
     private int estimateBodyBytes(Request request) {

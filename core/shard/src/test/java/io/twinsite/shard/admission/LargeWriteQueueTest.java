@@ -28,7 +28,9 @@ class LargeWriteQueueTest implements LargeWriteRouter.Host {
     private final ArrayDeque<Runnable> commitActions = new ArrayDeque<>();
     private final ArrayDeque<Runnable> scans = new ArrayDeque<>();
     private final List<Key> lockedKeys = new ArrayList<>();
+    private final ArrayDeque<Runnable> roomPolls = new ArrayDeque<>();
     private long nowNanos;
+    private boolean hasEngineRoom = true;
 
     @Test
     void startsLargeWritesOneAtATimeWithoutDelayingOtherKeys() {
@@ -44,6 +46,39 @@ class LargeWriteQueueTest implements LargeWriteRouter.Host {
 
         commitOldestWrite();
         assertThat(startedRequests).endsWith(third);
+    }
+
+    @Test
+    void leavesLastRoomOfEngineToSmallWrites() {
+        hasEngineRoom = false;
+        Request medium = submitWrite("medium", new byte[LargeWriteQueue.MAX_SMALL_BODY_BYTES + 1]);
+        Request sameKey = submitWrite("medium", new byte[1]);
+        Request small = submitWrite("small", new byte[LargeWriteQueue.MAX_SMALL_BODY_BYTES]);
+        roomPolls.remove().run();
+        assertThat(startedRequests).containsExactly(small);
+
+        hasEngineRoom = true;
+        roomPolls.remove().run();
+
+        assertThat(startedRequests).containsExactly(small, medium, sameKey);
+        assertThat(roomPolls).isEmpty();
+    }
+
+    @Test
+    void refusesWaitingWritesOnceEngineHasHadNoRoomUntilTimeout() {
+        hasEngineRoom = false;
+        submitWrite("medium", new byte[LargeWriteQueue.MAX_SMALL_BODY_BYTES + 1]);
+        nowNanos += LargeWriteQueue.ROOM_TIMEOUT_NANOS - 1;
+        roomPolls.remove().run();
+        assertThat(responses).isEmpty();
+
+        nowNanos++;
+        roomPolls.remove().run();
+
+        assertThat(startedRequests).isEmpty();
+        assertThat(responses)
+                .extracting(response -> ((Response.Failure) response).code())
+                .containsExactly(ErrorCode.OVERLOADED);
     }
 
     @Test
@@ -154,8 +189,17 @@ class LargeWriteQueueTest implements LargeWriteRouter.Host {
 
     @Override
     public void runAfterDelay(long delayNanos, Runnable action) {
+        if (!hasEngineRoom) {
+            roomPolls.add(action);
+            return;
+        }
         pausesNanos.add(delayNanos);
         action.run();
+    }
+
+    @Override
+    public boolean hasEngineRoom() {
+        return hasEngineRoom;
     }
 
     @Override

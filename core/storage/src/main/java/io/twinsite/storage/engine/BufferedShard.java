@@ -190,7 +190,7 @@ public final class BufferedShard implements ShardStorage {
 
     @Override
     public boolean hasRoomFor(long pendingBytes, long sizeBytes) {
-        long byteCount = unflushedBytes.getByteCount() + pendingBytes;
+        long byteCount = unflushedBytes.getPressureByteCount() + pendingBytes;
         return byteCount < options.flushBytes()
                 || (byteCount + sizeBytes) / (PRESSURE_FLUSH_MULTIPLE - 1) <= options.flushBytes();
     }
@@ -198,14 +198,14 @@ public final class BufferedShard implements ShardStorage {
     @Override
     public boolean hasRoomForCommitted(long pendingBytes, long sizeBytes) {
         long clientBytes = options.flushBytes() / CLIENT_ROOM_DIVISOR;
-        long byteCount = unflushedBytes.getByteCount() + pendingBytes + sizeBytes + clientBytes;
+        long byteCount = unflushedBytes.getPressureByteCount() + pendingBytes + sizeBytes + clientBytes;
         return hasRoomFor(pendingBytes, sizeBytes)
                 || (!isNearPressure() && byteCount / PRESSURE_FLUSH_MULTIPLE <= options.flushBytes());
     }
 
     @Override
     public boolean isNearPressure() {
-        return unflushedBytes.getByteCount() / (PRESSURE_FLUSH_MULTIPLE - 1) > options.flushBytes();
+        return unflushedBytes.getPressureByteCount() / (PRESSURE_FLUSH_MULTIPLE - 1) > options.flushBytes();
     }
 
     @Override
