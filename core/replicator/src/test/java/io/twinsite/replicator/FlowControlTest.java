@@ -201,7 +201,9 @@ class FlowControlTest {
             sites.advanceTime(Duration.ofMillis(50));
         }
 
-        assertThat(target.resolvedSequences).as("30 s of 1,000 writes per second").hasSizeGreaterThan(28_500);
+        assertThat(target.resolvedSequences)
+                .as("30 s of 1,000 writes per second")
+                .hasSizeGreaterThan(28_500);
     }
 
     @Test

@@ -103,6 +103,12 @@ record ChannelFile(Path path, FileChannel channel, FileChannel directChannel) im
     }
 
     @Override
+    public boolean tryAllocate(long sizeBytes) throws IOException {
+        FileVolume.allocateBlocks(path, sizeBytes);
+        return channel.size() >= sizeBytes;
+    }
+
+    @Override
     public void truncateTo(long sizeBytes) throws IOException {
         channel.truncate(sizeBytes);
     }

@@ -39,6 +39,11 @@ public interface DiskFile extends Closeable {
         writeBlocks(position, buffer);
     }
 
+    /** Extends the file to {@code sizeBytes} with blocks that read as zeros, and returns false if it cannot without writing them. */
+    default boolean tryAllocate(long sizeBytes) throws IOException {
+        return false;
+    }
+
     /** Shortens the file if it is longer than {@code sizeBytes}. */
     void truncateTo(long sizeBytes) throws IOException;
 

@@ -26,6 +26,12 @@ public record FileVolume(Path reserveFile) implements Volume {
         return volume;
     }
 
+    /** Leaves {@code file} shorter than {@code sizeBytes} if the space is lacking. */
+    static void allocateBlocks(Path file, long sizeBytes) {
+        FileDescriptors.useDescriptor(
+                file, FileDescriptors.O_RDWR, descriptor -> FALLOCATE.call(descriptor, 0L, sizeBytes));
+    }
+
     @Override
     public long getUsableBytes() {
         return reserveFile.resolveSibling(".").toFile().getUsableSpace();
@@ -43,8 +49,7 @@ public record FileVolume(Path reserveFile) implements Volume {
                 // A file system may reuse the blocks only once the truncation is durable.
                 channel.truncate(sizeBytes).force(true);
             } else {
-                FileDescriptors.useDescriptor(
-                        reserveFile, FileDescriptors.O_RDWR, descriptor -> FALLOCATE.call(descriptor, 0L, sizeBytes));
+                allocateBlocks(reserveFile, sizeBytes);
             }
         } catch (IOException exception) {
             if (!DiskFull.isCauseOf(exception)) {

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Owns the segment files. It prepares the next file in the background, by recycling an obsolete one or by writing
- * zeros, so that a commit only overwrites allocated blocks and its sync needs no file system journal commit.
+ * zeros, so that a commit only overwrites allocated blocks and its sync needs no file system journal commit. While the disk's
+ * bandwidth limits the log, it only allocates most new files, because the zeros would take half of that.
  */
 final class SegmentSet implements Closeable {
     static final int INITIAL_SEGMENT_NUMBER = 1;
@@ -47,6 +48,12 @@ final class SegmentSet implements Closeable {
     /** A commit may wait for one such write, so it is short. */
     private static final int ZERO_STEP_BYTES = 256 << 10;
 
+    /** The disk limits the log if writing a file of zeros takes more than the inverse of this of the time that fills one. */
+    private static final int MAX_ZEROING_SHARE_DIVISOR = 4;
+
+    /** After this many files without zeros, the next one measures their time again. */
+    private static final int MAX_UNZEROED_FILE_COUNT = 15;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentSet.class);
 
     private final ConcurrentSkipListSet<Integer> damagedNumbers = new ConcurrentSkipListSet<>();
@@ -64,6 +71,11 @@ final class SegmentSet implements Closeable {
     private final AtomicInteger remainingLoadTicks = new AtomicInteger();
     private volatile boolean isSpaceAmple = true;
     private volatile boolean isSpaceScarce;
+
+    // Only the holder of this object's monitor uses these.
+    private long preparationStartNanos;
+    private long zeroingNanos;
+    private int unzeroedFileCount;
 
     /** Its result is false if it has deferred the allocation of the file. */
     private CompletableFuture<Boolean> preparation = CompletableFuture.completedFuture(true);
@@ -363,17 +375,33 @@ final class SegmentSet implements Closeable {
         try (DiskFile file = disk.openFile(fileName)) {
             // A commit that exceeds a segment extends its file, which would keep that size through every reuse.
             file.truncateTo(segmentBytes);
-            long alignedSize = file.getSizeBytes() / Disk.BLOCK_BYTES * Disk.BLOCK_BYTES;
-            int stepBytes = Math.min(ZERO_STEP_BYTES, zeros.capacity());
-            for (long position = alignedSize; position < segmentBytes; position += stepBytes) {
-                long startNanos = scheduler.getClock().getNanos();
-                int length = (int) Math.min(stepBytes, segmentBytes - position);
-                file.writeUncached(position, zeros.clear().limit(length));
-                scheduler.finishStep(WORK, startNanos, length);
+            long nowNanos = scheduler.getClock().getNanos();
+            boolean isDiskBusy = zeroingNanos * MAX_ZEROING_SHARE_DIVISOR > nowNanos - preparationStartNanos;
+            preparationStartNanos = nowNanos;
+            boolean isNew = file.getSizeBytes() == 0;
+            if (isNew && isDiskBusy && unzeroedFileCount < MAX_UNZEROED_FILE_COUNT && file.tryAllocate(segmentBytes)) {
+                unzeroedFileCount++;
+            } else {
+                writeZeros(file);
+                if (isNew) {
+                    unzeroedFileCount = 0;
+                    zeroingNanos = scheduler.getClock().getNanos() - nowNanos;
+                }
             }
             file.syncData();
             // Reads may have cached the old content in large folios, which each small commit would dirty as a whole.
             file.evictPagesNow();
+        }
+    }
+
+    private void writeZeros(DiskFile file) throws IOException {
+        long alignedSize = file.getSizeBytes() / Disk.BLOCK_BYTES * Disk.BLOCK_BYTES;
+        int stepBytes = Math.min(ZERO_STEP_BYTES, zeros.capacity());
+        for (long position = alignedSize; position < segmentBytes; position += stepBytes) {
+            long startNanos = scheduler.getClock().getNanos();
+            int length = (int) Math.min(stepBytes, segmentBytes - position);
+            file.writeUncached(position, zeros.clear().limit(length));
+            scheduler.finishStep(WORK, startNanos, length);
         }
     }
 }
