@@ -103,8 +103,15 @@ final class CongestionWindow {
         delayedRoundCount = 0;
         minimalRoundCount = 0;
         if (filledInRound) {
-            int growthBytes = delayNanos < TARGET_DELAY_NANOS / 4 ? windowBytes : windowBytes / 2;
-            windowBytes = Math.min(MAX_BYTES, windowBytes + growthBytes);
+            windowBytes = Math.min(MAX_BYTES, windowBytes + computeGrowthBytes(delayNanos));
         }
+    }
+
+    // The shorter the queue, the more the window can grow before the queue reaches its target.
+    private int computeGrowthBytes(long delayNanos) {
+        if (delayNanos < TARGET_DELAY_NANOS / 16 && windowBytes < INITIAL_BYTES) {
+            return 3 * windowBytes;
+        }
+        return delayNanos < TARGET_DELAY_NANOS / 4 ? windowBytes : windowBytes / 2;
     }
 }
