@@ -5,10 +5,14 @@ budget, so for 28 s it refused even a small write to another locked document. Th
 
 Queues take turns, so a long one delays a short one little. Short queues now have a budget in which every queue counts for at most 5 ms.
 
-Still open: such a backlog can miss the 10 s deadline, and local writes that join a long queue are refused meanwhile. Holding it back in the stream
+A queue is also short if only its replicated writes make it long, provided that it drains within the budget while all queues take turns. A
+histogram of the queues' lengths bounds that time.
+
+Still open: such a backlog can miss the 10 s deadline, and a local write that would miss it too is refused. Holding the backlog in the stream
 would delay the partition's other keys instead.
 
-Tests: `QueueAdmissionTest.admitsShortQueueBesideBacklogOfAnySize`, and `admitsLocalWriteBehindReplicatedBacklog`, which is expected to fail.
+Tests: `QueueAdmissionTest.admitsShortQueueBesideBacklogOfAnySize` and `admitsLocalWriteBehindReplicatedBacklog`.
+`admitsLocalWriteBehindReplicatedBacklogsThatExceedDeadline` is expected to fail.
 
 ## Why it stays open
 

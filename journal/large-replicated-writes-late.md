@@ -10,4 +10,4 @@
 
 **Still open.** A fix must keep the body at the target, and let a conflict record or a document refer to the queued copy instead of logging it again.
 
-**Test.** `QueueAdmissionTest.admitsLocalWriteBehindReplicatedBacklog` is expected to fail.
+**Test.** `QueueAdmissionTest.admitsLocalWriteBehindReplicatedBacklogsThatExceedDeadline` is expected to fail.

@@ -44,6 +44,9 @@ final class WriteQueue {
     /** No entry at this position or later needs the document's content. */
     private long editEndPosition;
 
+    /** What the local writes since the queue last held none have added to its drain time. */
+    private long localDrainNanos;
+
     /** A removed entry; {@code replyAddress} is null if no client waits for it. */
     record Head(
             long position, DeferredWrite write, @Nullable ReplyAddress replyAddress) {}
@@ -55,6 +58,7 @@ final class WriteQueue {
         this.lockRecord = lockRecord;
         this.rewriteCosts = new RewriteCosts(lockRecord);
         this.editEndPosition = lockRecord.localWriteCount > 0 ? lockRecord.tailPosition : 0;
+        this.localDrainNanos = lockRecord.localWriteCount > 0 ? estimateDrainNanos() : 0;
         this.waiters = new QueueWaiters(state);
         this.resourceLimits = state.getContext().getResourceLimits();
         resourceLimits.getDrainBudget().updateQueue(0, estimateDrainNanos());
@@ -80,12 +84,15 @@ final class WriteQueue {
         var address = state.getContext().getDeferredReplies().allocateAddress();
         var write = new DeferredWrite.Local(request, arrivalTimestamp, callback != null ? address : null, chargedBytes);
         byte[] value = DeferredWriteCodec.encodeValue(write);
+        int costBytes = value.length + chargedBytes + rewriteBytes;
+        localDrainNanos = lockRecord.localWriteCount == 0 ? 0 : localDrainNanos;
         var refusal = resourceLimits.checkDeferral(
-                lockRecord.localWriteCount, estimateDrainNanos(), value.length + chargedBytes + rewriteBytes);
+                lockRecord.localWriteCount, estimateDrainNanos(), localDrainNanos, costBytes);
         if (refusal != null) {
             return refusal;
         }
         appendWrite(write, value, rewriteBytes);
+        localDrainNanos += DrainBudget.estimateDrainNanos(1, costBytes);
         if (request.update().needsContent()) {
             editEndPosition = lockRecord.tailPosition;
         }

@@ -24,6 +24,10 @@ public final class DrainBudget {
     /** The time in which a short queue drains. Queues take turns, so a long one counts only as a short one. */
     private long shortQueueNanos;
 
+    // The number and the total time of the queues, by the bit length of their time.
+    private final long[] queueCounts = new long[Long.SIZE];
+    private final long[] queueSumsNanos = new long[Long.SIZE];
+
     DrainBudget() {}
 
     public static long estimateDrainNanos(long writeCount, long sizeBytes) {
@@ -37,17 +41,42 @@ public final class DrainBudget {
     public void updateQueue(long oldQueueNanos, long newQueueNanos) {
         addDrainNanos(newQueueNanos - oldQueueNanos);
         shortQueueNanos += getShortQueueShare(newQueueNanos) - getShortQueueShare(oldQueueNanos);
+        countQueue(oldQueueNanos, -1);
+        countQueue(newQueueNanos, 1);
+    }
+
+    private void countQueue(long queueNanos, int delta) {
+        if (queueNanos > 0) {
+            int bitLength = Long.SIZE - Long.numberOfLeadingZeros(queueNanos);
+            queueCounts[bitLength] += delta;
+            queueSumsNanos[bitLength] += delta * queueNanos;
+        }
+    }
+
+    /** Returns a bound on the time in which a queue of {@code queueNanos} drains, while all queues take turns. */
+    private long estimateSharedDrainNanos(long queueNanos) {
+        long sumNanos = 0;
+        for (int bitLength = 0; bitLength < Long.SIZE; bitLength++) {
+            sumNanos += Math.min(queueSumsNanos[bitLength], queueCounts[bitLength] * queueNanos);
+        }
+        return sumNanos;
     }
 
     private static long getShortQueueShare(long queueNanos) {
         return Math.min(queueNanos, MAX_SHORT_QUEUE_NANOS);
     }
 
-    /** Returns why a local write of {@code sizeBytes} may not join a queue of {@code queueNanos}, or null if it may. */
+    /**
+     * Returns why a local write of {@code sizeBytes} may not join a queue of {@code queueNanos}, or null if it may. Local
+     * writes account for at most {@code localNanos} of that. The other site's count only if they would make the write late.
+     */
     @Nullable
-    String findRefusalReason(long queueNanos, int sizeBytes) {
+    String findRefusalReason(long queueNanos, long localNanos, int sizeBytes) {
         long writeNanos = estimateDrainNanos(1, sizeBytes);
-        if (queueNanos + writeNanos <= MAX_SHORT_QUEUE_NANOS
+        boolean isShort = queueNanos + writeNanos <= MAX_SHORT_QUEUE_NANOS
+                || (localNanos + writeNanos <= MAX_SHORT_QUEUE_NANOS
+                        && estimateSharedDrainNanos(queueNanos + writeNanos) <= MAX_DRAIN_TIME.toNanos());
+        if (isShort
                 && Math.min(shortQueueNanos, drainNanos - MAX_DRAIN_TIME.toNanos()) + writeNanos
                         <= MAX_SHORT_QUEUE_SUM_NANOS) {
             return null;

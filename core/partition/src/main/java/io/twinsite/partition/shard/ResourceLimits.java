@@ -179,13 +179,13 @@ public final class ResourceLimits {
         return sizeBytes == 0 || hasCapacity ? null : checkWrite();
     }
 
-    /** Checks a local write for a queue that holds {@code queuedWriteCount} others and drains in {@code queueNanos}. */
-    public @Nullable Failure checkDeferral(long queuedWriteCount, long queueNanos, int sizeBytes) {
+    /** Checks a local write for a queue that holds {@code queuedWriteCount} others. See {@link DrainBudget#findRefusalReason}. */
+    public @Nullable Failure checkDeferral(long queuedWriteCount, long queueNanos, long localNanos, int sizeBytes) {
         if (queuedWriteCount >= Limits.MAX_DEFERRED_LOCAL_WRITES) {
             return refuseOverload("the document's queue is full: deferred_local_writes=%d, limit=%d"
                     .formatted(queuedWriteCount, Limits.MAX_DEFERRED_LOCAL_WRITES));
         }
-        String reason = drainBudget.findRefusalReason(queueNanos, sizeBytes);
+        String reason = drainBudget.findRefusalReason(queueNanos, localNanos, sizeBytes);
         return reason == null ? checkDeferredReply() : refuseOverload(reason);
     }
 

@@ -85,16 +85,42 @@ class QueueAdmissionTest {
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "estimated_drain_ms")
     void admitsLocalWriteBehindReplicatedBacklog() {
         leaveBudgetForWrites(1);
+        deferReplicatedWrites();
+
+        assertThat(east.executeRequest(createPut(KEY, "deferred")).getResponse())
+                .isNull();
+    }
+
+    @Test
+    void limitsLocalWritesBehindReplicatedBacklogToShortQueue() {
+        leaveBudgetForWrites(1);
+        deferReplicatedWrites();
+        String body = "x".repeat(200_000);
+
+        assertThat(east.executeRequest(createPut(KEY, body)).getResponse()).isNull();
+        assertThat(east.executeRequest(createPut(KEY, body)).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    /** The write would land late, because the drain takes a time per replicated write that nothing bounds. */
+    @Test
+    @ExpectedFailure(messagePattern = "estimated_drain_ms")
+    void admitsLocalWriteBehindReplicatedBacklogsThatExceedDeadline() {
+        deferReplicatedWrites();
+        for (int queueIndex = 0; queueIndex < 200; queueIndex++) {
+            east.getContext().getResourceLimits().getDrainBudget().updateQueue(0, 2 * WRITE_NANOS);
+        }
+
+        assertThat(east.executeRequest(createPut(KEY, "deferred")).getResponse())
+                .isNull();
+    }
+
+    private void deferReplicatedWrites() {
         var west = new TestSite(Site.WEST);
         west.putDocument(KEY, LARGE_BODY);
         west.putDocument(KEY, LARGE_BODY);
         TestStream.exchangeMutations(east, west);
-
-        assertThat(east.executeRequest(createPut(KEY, "deferred")).getResponse())
-                .isNull();
     }
 
     private long createLockedDocument(Key key) {
