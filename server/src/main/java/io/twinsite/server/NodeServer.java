@@ -9,7 +9,7 @@ import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.raft.Membership;
 import io.twinsite.server.api.HttpApi;
-import io.twinsite.server.buffer.BufferBudget;
+import io.twinsite.server.buffer.NodeMemory;
 import io.twinsite.server.collection.CollectionCatalog;
 import io.twinsite.server.gateway.Gateways;
 import io.twinsite.server.gateway.SalvageForwarder;
@@ -41,6 +41,7 @@ import io.twinsite.shard.peer.ShardTransport;
 import io.twinsite.shard.routing.LeaderDirectory;
 import io.twinsite.shard.space.DiskMonitor;
 import io.twinsite.shard.space.SpaceLevel;
+import io.twinsite.storage.EngineOptions;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -92,7 +93,14 @@ final class NodeServer {
         storage = NodeStorage.open(fileConfig, credentials);
         config = storage.getConfig();
         LOG.info("opened the data directory: shard_count={}", config.shardCount());
-        shardSettings = ShardSettingsFactory.createSettings(config, storage.getTotalDiskBytes());
+        var memory = new NodeMemory(
+                Runtime.getRuntime().maxMemory(),
+                config.shardCount(),
+                EngineOptions.createDefault(config.partitionCount(), config.shardCount())
+                        .flushBytes(),
+                storage.getEngine()::getUnflushedBytes);
+        shardSettings =
+                ShardSettingsFactory.createSettings(config, storage.getTotalDiskBytes(), memory.getShardBytes());
         var identity = PeerIdentity.fromConfig(config, credentials, storage.getClusterVersion());
         leaders = new LeaderDirectory(identity.self().site(), config.partitionCount());
         while (runners.size() < config.shardCount()) {
@@ -115,8 +123,9 @@ final class NodeServer {
                 new ClusterRpc(controlLoop, identity, members),
                 storage,
                 health,
-                BufferBudget.createPortMemory(),
+                memory,
                 new ShardGroup(runners, config.partitionCount()));
+        services.rpc().registerPools(memory.getPorts());
     }
 
     void startNode(Path configFile) {

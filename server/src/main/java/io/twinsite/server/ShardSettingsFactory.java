@@ -23,7 +23,7 @@ final class ShardSettingsFactory {
 
     private ShardSettingsFactory() {}
 
-    static ShardSettings createSettings(NodeConfig config, long diskBytes) {
+    static ShardSettings createSettings(NodeConfig config, long diskBytes, long shardMemoryBytes) {
         Tuning tuning = config.tuning();
         return new ShardSettings(
                 ClusterMembers.toNodeId(config.name()),
@@ -36,6 +36,7 @@ final class ShardSettingsFactory {
                         .withElectionTimeoutMillis(
                                 Math.toIntExact(tuning.electionTimeout().toMillis())),
                 StoreSettings.DEFAULTS
+                        .withShardMemory(shardMemoryBytes)
                         .withRetentions(tuning.tombstoneRetention(), tuning.conflictRetention())
                         .withBacklogBudget(tuning.computeBacklogBudgetBytes(diskBytes))
                         .withClockSkewBound(tuning.clockSkewBound()),

@@ -19,7 +19,7 @@ class ShardSettingsFactoryTest {
                  "shard_count": 4, "tuning": {"backlog_disk_budget": "100MiB"}}
                 """);
 
-        var settings = ShardSettingsFactory.createSettings(NodeConfig.read(configFile), 1L << 40);
+        var settings = ShardSettingsFactory.createSettings(NodeConfig.read(configFile), 1L << 40, 1L << 30);
 
         assertThat(settings.store().backlogBudgetBytes()).isEqualTo(100 << 20);
     }

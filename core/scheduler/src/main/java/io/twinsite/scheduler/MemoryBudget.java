@@ -48,7 +48,7 @@ public final class MemoryBudget {
                     "the budget exceeds what its parent has left: parent=%s, name=%s, limit_bytes=%d, unassigned_bytes=%d"
                             .formatted(path, name, childBytes, unassignedBytes));
         }
-        var child = new MemoryBudget(path + "/" + name, childBytes);
+        var child = new MemoryBudget(path.isEmpty() ? name : path + "/" + name, childBytes);
         children.add(child);
         return child;
     }

@@ -166,8 +166,7 @@ public final class Shard implements AutoCloseable {
                 (node, index, buffer, length) ->
                         transport.sendFrame(new NodeId(site, node), index, FrameKind.RAFT, buffer, length),
                 new PartitionHost());
-        persistence = new ShardPersistence(
-                shardIndex, environment, raft, settings.retention(), storeContext.getFollowerPriority());
+        persistence = new ShardPersistence(shardIndex, environment, raft, settings.retention(), storeContext);
         damageBarrier = new DamageBarrier(storeContext.getStorage(), raft);
         siteSpace = new SiteSpace(settings.self(), clock, peerShards);
         catchUpRate = new CatchUpRate(storeContext.getStorage(), id.count());
@@ -177,7 +176,11 @@ public final class Shard implements AutoCloseable {
         storeContext.setHeadroomTest(inboundRate::hasHeadroom);
         rangeRepairer = new RangeRepairer(settings.self(), clock, storeContext.getStorage(), peerShards, raft);
         requestExecutor = new RequestExecutor(partitions, storeContext, spaceAdmission, environment.executor());
-        admission = new AdmissionController(requestExecutor, scheduler.getQueue(WorkClass.CLIENT), id.count());
+        admission = new AdmissionController(
+                requestExecutor,
+                scheduler.getQueue(WorkClass.CLIENT),
+                storeContext.getResourceLimits().getMemory(),
+                id.count());
         scheduler.getPressure().setSource(PressureSource.THREAD, admission::getThreadPressure);
         scheduler.getPressure().setSource(PressureSource.UNSYNCED, persistence::getUnsyncedPressure);
         scheduler.getPressure().setSource(PressureSource.CLEANER, persistence::getCleanerPressure);

@@ -1,9 +1,12 @@
 package io.twinsite.shard;
 
 import io.twinsite.partition.shard.FollowerPriority;
+import io.twinsite.partition.shard.ShardContext;
 import io.twinsite.raft.GroupStatus;
 import io.twinsite.raft.LogRetention;
 import io.twinsite.raft.MultiRaft;
+import io.twinsite.scheduler.MemoryBudget;
+import io.twinsite.scheduler.Pressure;
 import io.twinsite.scheduler.PressureLevel;
 import io.twinsite.shard.space.RetentionPolicy;
 import io.twinsite.storage.PartitionStorage;
@@ -13,7 +16,7 @@ import io.twinsite.storage.wal.WriteAheadLog;
 
 /** Connects a shard's Raft groups, write-ahead log and engine: durability reports, backpressure and compaction. */
 final class ShardPersistence {
-    private static final long MAX_PENDING_WAL_BYTES = 128L << 20;
+    private static final int UNSYNCED_DIVISOR = 8;
 
     /** The cleaner's debt that raises the pressure by each level: 1 GiB of full-size segments. */
     private static final int DEBT_SEGMENTS_PER_LEVEL = 32;
@@ -24,6 +27,8 @@ final class ShardPersistence {
     private final MultiRaft raft;
     private final RetentionPolicy retentionPolicy;
     private final FollowerPriority followers;
+    private final Pressure pressure;
+    private final long maxUnsyncedBytes;
     private long reportedBatchNumber;
     private LogRetention retention = LogRetention.ALL_MEMBERS;
 
@@ -32,18 +37,22 @@ final class ShardPersistence {
             ShardEnvironment environment,
             MultiRaft raft,
             RetentionPolicy retentionPolicy,
-            FollowerPriority followers) {
+            ShardContext context) {
         this.wal = environment.wal();
         this.log = wal.getShard(shardIndex);
         this.storage = environment.engine().getShard(shardIndex);
         this.raft = raft;
-        this.followers = followers;
+        this.followers = context.getFollowerPriority();
+        this.pressure = context.getScheduler().getPressure();
+        MemoryBudget memory = context.getResourceLimits().getMemory();
+        maxUnsyncedBytes = memory.getLimitBytes() / UNSYNCED_DIVISOR;
+        memory.addSharedChild("unsynced", maxUnsyncedBytes, log::getPendingBytes);
         this.retentionPolicy = retentionPolicy;
     }
 
     /** Returns the level of {@link io.twinsite.scheduler.PressureSource#UNSYNCED}. */
     PressureLevel getUnsyncedPressure() {
-        return log.getPendingBytes() > MAX_PENDING_WAL_BYTES ? PressureLevel.HIGH : PressureLevel.NORMAL;
+        return log.getPendingBytes() > maxUnsyncedBytes ? PressureLevel.HIGH : PressureLevel.NORMAL;
     }
 
     // While the engine is behind, this replica acknowledges nothing, so the leaders' windows stop further entries.
@@ -75,7 +84,8 @@ final class ShardPersistence {
 
     // A follower leaves the last room to the clients, so its backlog causes no pressure.
     private boolean isEngineBehind() {
-        return storage.isUnderPressure() || (storage.isNearPressure() && followers.hasOverdueFollower());
+        return pressure.isAtLeast(PressureLevel.CRITICAL)
+                || (storage.isNearPressure() && followers.hasOverdueFollower());
     }
 
     private void compactLog(int partition, long requestedIndex) {

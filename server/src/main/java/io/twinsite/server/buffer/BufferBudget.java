@@ -11,10 +11,10 @@ import java.util.concurrent.atomic.LongAdder;
  * pool cannot stop another client's small requests, and a lightly loaded connection touches no shared counter.
  */
 public final class BufferBudget {
-    private static final int HEAP_DIVISOR = 8;
+    private static final int HEAP_DIVISOR = 16;
 
-    /** Covers the minimums of the ports' pools, which a small heap does not reduce. */
-    private static final long MIN_PORT_MEMORY_BYTES = 256 << 20;
+    /** A pool takes twice its share of the heap until it has this size. */
+    private static final long SMALL_POOL_BYTES = 128 << 20;
 
     private static final LongAdder REFUSAL_COUNT = new LongAdder();
 
@@ -29,14 +29,10 @@ public final class BufferBudget {
         this.maxConnectionBytes = maxConnectionBytes;
     }
 
-    /** Returns the root of the budgets that the connections of both ports share. */
-    public static MemoryBudget createPortMemory() {
-        return MemoryBudget.createRoot("ports", Math.max(Runtime.getRuntime().maxMemory() / 2, MIN_PORT_MEMORY_BYTES));
-    }
-
     /** Returns one port's share of the heap, or {@code minPoolBytes} if that is more. */
     public static long computePoolBytes(long minPoolBytes) {
-        return Math.max(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, minPoolBytes);
+        long shareBytes = Runtime.getRuntime().maxMemory() / HEAP_DIVISOR;
+        return Math.max(Math.clamp(SMALL_POOL_BYTES, shareBytes, 2 * shareBytes), minPoolBytes);
     }
 
     /** Returns the number of failed reservations in all budgets of the process. */

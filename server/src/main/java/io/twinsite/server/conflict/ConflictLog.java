@@ -78,6 +78,8 @@ public final class ConflictLog {
     public ConflictLog(NodeServices services, LeaderRouter router, LocalReplicas replicas) {
         var local = new NodeConflicts(router, replicas);
         this.router = router;
+        contentBudget.registerPool(services.portMemory(), "conflict_records");
+        scanBudget.registerPool(services.portMemory(), "conflict_exports");
         listProcedure =
                 new Procedure<>(services, "conflict.list", ListQuery.class, ListResult.class, local::listConflicts);
         findProcedure =

@@ -1,5 +1,6 @@
 package io.twinsite.server.conflict;
 
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.gateway.ReadBudget;
 import io.twinsite.server.gateway.ReadBudget.Reservation;
 import java.time.Duration;
@@ -20,6 +21,14 @@ final class ExportBudget {
         this.concurrentShare = budget.createHalfShare("concurrent reads of conflict exports");
         this.serialShare = budget.createHalfShare("conflict exports");
         this.timeout = timeout;
+    }
+
+    /** Makes this budget the child {@code name} of {@code parent}. */
+    void registerPool(MemoryBudget parent, String name) {
+        MemoryBudget pool = parent.createChildWithLimit(
+                name, (long) concurrentShare.getCapacityBytes() + serialShare.getCapacityBytes());
+        concurrentShare.registerPool(pool, "concurrent");
+        serialShare.registerPool(pool, "serial");
     }
 
     Quota createQuota() {

@@ -47,6 +47,9 @@ public final class ChangeFeedRoutes {
         this.reader = new FeedReader(services, gateways);
         this.conflictFeed =
                 new ConflictFeed(services, gateways.router(), gateways.replicas(), conflictLog, conflictMapper);
+        sessionBudget.registerPool(services.portMemory(), "feed_sessions");
+        changeBudget.registerPool(services.portMemory(), "change_feed");
+        conflictBudget.registerPool(services.portMemory(), "conflict_feed");
     }
 
     public List<Route> getRoutes() {

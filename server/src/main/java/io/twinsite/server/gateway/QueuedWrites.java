@@ -6,6 +6,7 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.partition.proposal.Replies;
 import io.twinsite.server.node.NodeServices;
+import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.server.peer.RpcException;
 import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
@@ -99,6 +100,11 @@ final class QueuedWrites {
     private Progress startLocally(Request write) {
         var callback = new WriteCallback(new CompletableFuture<>(), new CompletableFuture<>());
         services.shards().submitRequest(write, callback);
+        // The shard bounds what it has taken, and lets a lock holder's write overtake the large ones that wait there.
+        services.shards()
+                .getRunner(router.getPartition(write.key()) % services.config().shardCount())
+                .getEventLoop()
+                .execute(ClusterRpc.getRequestRelease());
         if (!Blocking.awaitResult(callback.queued())) {
             Response response = Blocking.awaitResult(callback.result());
             if (response instanceof Response.Failure failure && failure.code() == ErrorCode.NOT_LEADER) {

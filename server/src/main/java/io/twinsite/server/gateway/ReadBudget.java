@@ -1,6 +1,7 @@
 package io.twinsite.server.gateway;
 
 import io.twinsite.protocol.http.ProblemCode;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.server.http.ApiException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -9,7 +10,7 @@ import java.util.concurrent.Semaphore;
 public final class ReadBudget {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
-    private static final int HEAP_DIVISOR = 32;
+    private static final int HEAP_DIVISOR = 64;
 
     /** A reservation up to this size does not queue behind larger ones. */
     private static final int MAX_UNQUEUED_BYTES = 1 << 20;
@@ -33,6 +34,11 @@ public final class ReadBudget {
     /** Creates an independent budget of half this one's capacity. */
     public ReadBudget createHalfShare(String shareName) {
         return new ReadBudget(shareName, capacityBytes / 2);
+    }
+
+    /** Makes this budget the child {@code childName} of {@code parent}. */
+    public void registerPool(MemoryBudget parent, String childName) {
+        parent.addSharedChild(childName, capacityBytes, () -> capacityBytes - (long) getAvailableBytes());
     }
 
     public int getCapacityBytes() {

@@ -5,6 +5,7 @@ import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.TlsFiles;
 import io.twinsite.protocol.tls.TlsContexts;
 import io.twinsite.scheduler.MemoryBudget;
+import io.twinsite.server.buffer.NodeMemory;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.server.security.Authenticator;
@@ -24,11 +25,16 @@ public record NodeServices(
         ClusterRpc rpc,
         NodeStorage storage,
         HealthState health,
-        MemoryBudget portMemory,
+        NodeMemory memory,
         ShardGroup shards) {
     /** Returns the TLS context of the KV and HTTP ports, or null if the node is configured without TLS. */
     public @Nullable SslContext createClientPortTls() {
         TlsFiles tls = config.tls();
         return tls == null ? null : TlsContexts.createServerContext(tls.certificateFile(), tls.keyFile());
+    }
+
+    /** See {@link NodeMemory#getPorts}. */
+    public MemoryBudget portMemory() {
+        return memory.getPorts();
     }
 }

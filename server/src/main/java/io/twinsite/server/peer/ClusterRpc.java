@@ -3,9 +3,11 @@ package io.twinsite.server.peer;
 import io.netty.channel.EventLoop;
 import io.twinsite.model.ByteReader;
 import io.twinsite.model.ByteWriter;
+import io.twinsite.model.Limits;
 import io.twinsite.model.MalformedDataException;
 import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.config.Member;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.shard.health.HealthMonitor;
 import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
@@ -21,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +35,17 @@ public final class ClusterRpc implements PeerListener {
 
     private static final String UNKNOWN_METHOD = "unknown RPC method: method=";
 
+    private static final String OVERLOADED = "too many calls are running: ";
+
+    /** The memory for the running requests of all callers: four bodies of the maximum size. */
+    private static final long REQUEST_POOL_BYTES = 4 * (Limits.MAX_BODY_BYTES + (1L << 20));
+
+    /** Two peers' connections can be full without using it up. */
+    private static final long RESPONSE_POOL_BYTES = 160 << 20;
+
+    /** A request of up to this size is refused only at twice the pool's size, so large ones cannot keep it out. */
+    private static final int MAX_SMALL_REQUEST_BYTES = 64 << 10;
+
     /** A response of up to this size waits while its connection is full. A larger one is replaced by a failure. */
     private static final int MAX_WAITING_RESPONSE_BYTES = 128 << 10;
 
@@ -39,6 +53,8 @@ public final class ClusterRpc implements PeerListener {
 
     /** The retries last for the timeout of a forwarded write. */
     public static final long RESPONSE_RETRY_COUNT = Duration.ofMinutes(1).dividedBy(RESPONSE_RETRY_INTERVAL);
+
+    private static final ScopedValue<Runnable> REQUEST_RELEASE = ScopedValue.newInstance();
 
     private record PendingCall(NodeId target, CompletableFuture<byte[]> result, Future<?> timer) {}
 
@@ -55,6 +71,9 @@ public final class ClusterRpc implements PeerListener {
     private volatile @Nullable HealthMonitor healthMonitor;
     private long nextCallId;
 
+    private final AtomicLong runningRequestBytes = new AtomicLong();
+    private final AtomicLong unsentResponseBytes = new AtomicLong();
+
     public ClusterRpc(EventLoop eventLoop, PeerIdentity identity, ClusterMembers members) {
         this.self = identity.self();
         this.eventLoop = eventLoop;
@@ -62,6 +81,19 @@ public final class ClusterRpc implements PeerListener {
         peerChannel = new PeerChannel(PeerChannel.RPC_CHANNEL_INDEX, eventLoop, identity, members, this);
         relay = new RpcRelay(self, members, this);
         handlers.put(RpcRelay.METHOD, relay::forwardCall);
+    }
+
+    /**
+     * Returns the action that takes the calling handler's request out of the pool, once another budget bounds it. It may
+     * run on any thread, and does nothing for a local call.
+     */
+    public static Runnable getRequestRelease() {
+        return REQUEST_RELEASE.orElse(() -> {});
+    }
+
+    public void registerPools(MemoryBudget parent) {
+        parent.addSharedChild("rpc_requests", 2 * REQUEST_POOL_BYTES, runningRequestBytes::get);
+        parent.addSharedChild("rpc_responses", RESPONSE_POOL_BYTES, unsentResponseBytes::get);
     }
 
     /** Call it on this channel's event loop. */
@@ -182,21 +214,47 @@ public final class ClusterRpc implements PeerListener {
         long callId = reader.readVarLong();
         String method = reader.readString();
         byte[] request = reader.readBytes();
+        int requestBytes = request.length;
+        long usedBytes = runningRequestBytes.get();
+        long limitBytes = requestBytes <= MAX_SMALL_REQUEST_BYTES ? 2 * REQUEST_POOL_BYTES : REQUEST_POOL_BYTES;
+        if (usedBytes > 0 && usedBytes + requestBytes > limitBytes) {
+            String message = OVERLOADED
+                    + "request_bytes=%d, running_bytes=%d, limit=%d".formatted(requestBytes, usedBytes, limitBytes);
+            sendResponse(connection, callId, encodeFailure(callId, message), RESPONSE_RETRY_COUNT);
+            return;
+        }
+        runningRequestBytes.addAndGet(requestBytes);
         handlerExecutor.execute(() -> {
-            byte[] response = runHandler(callId, method, request);
+            var reservedBytes = new AtomicLong(requestBytes);
+            Runnable release = () -> runningRequestBytes.addAndGet(-reservedBytes.getAndSet(0));
+            byte[] response =
+                    ScopedValue.where(REQUEST_RELEASE, release).call(() -> runHandler(callId, method, request));
+            release.run();
             eventLoop.execute(() -> sendResponse(connection, callId, response, RESPONSE_RETRY_COUNT));
         });
     }
 
+    private boolean trySendResponse(PeerConnection connection, byte[] response) {
+        int sizeBytes = response.length;
+        if (sizeBytes <= MAX_WAITING_RESPONSE_BYTES) {
+            return connection.sendFrame(FrameKind.RPC_RESPONSE, response, sizeBytes);
+        }
+        if (unsentResponseBytes.get() >= RESPONSE_POOL_BYTES
+                || !connection.sendFrame(
+                        FrameKind.RPC_RESPONSE, response, () -> unsentResponseBytes.addAndGet(-sizeBytes))) {
+            return false;
+        }
+        unsentResponseBytes.addAndGet(sizeBytes);
+        return true;
+    }
+
     private void sendResponse(PeerConnection connection, long callId, byte[] response, long retryCount) {
-        if (connection.sendFrame(FrameKind.RPC_RESPONSE, response, response.length)
-                || retryCount == 0
-                || !isConnected(connection.getPeer())) {
+        if (trySendResponse(connection, response) || retryCount == 0 || !isConnected(connection.getPeer())) {
             return;
         }
         byte[] waitingResponse = response.length <= MAX_WAITING_RESPONSE_BYTES
                 ? response
-                : encodeFailure(callId, "the connection's send buffer is full: response_bytes=" + response.length);
+                : encodeFailure(callId, "the send buffers are full: response_bytes=" + response.length);
         var _ = eventLoop.schedule(
                 () -> sendResponse(connection, callId, waitingResponse, retryCount - 1),
                 RESPONSE_RETRY_INTERVAL.toNanos(),
@@ -219,7 +277,10 @@ public final class ClusterRpc implements PeerListener {
         long callId = reader.readVarLong();
         if (!reader.readBoolean()) {
             String message = reader.readString();
-            failCall(callId, "failed: " + message, !message.startsWith(UNKNOWN_METHOD));
+            failCall(
+                    callId,
+                    "failed: " + message,
+                    !message.startsWith(UNKNOWN_METHOD) && !message.startsWith(OVERLOADED));
             return;
         }
         byte[] response = reader.readBytes();

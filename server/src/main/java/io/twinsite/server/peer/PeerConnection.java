@@ -3,6 +3,7 @@ package io.twinsite.server.peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.timeout.IdleState;
@@ -77,6 +78,15 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Returns false, and drops the frame, if the connection is closed or full. */
     boolean sendFrame(FrameKind kind, byte[] buffer, int length) {
+        return sendFrame(kind, buffer, length, channel.voidPromise());
+    }
+
+    /** If the result is true, {@code onWritten} runs once the socket has taken the frame, or has closed. */
+    boolean sendFrame(FrameKind kind, byte[] frame, Runnable onWritten) {
+        return sendFrame(kind, frame, frame.length, channel.newPromise().addListener(_ -> onWritten.run()));
+    }
+
+    private boolean sendFrame(FrameKind kind, byte[] buffer, int length, ChannelPromise promise) {
         if (handshake.getPeerVersion() < identity.clusterVersion().getActiveVersion()) {
             // The version rose after the handshake, and the peer would store formats that it cannot read.
             close();
@@ -85,7 +95,7 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (!channel.isWritable()) {
             return false;
         }
-        writeFrame(kind.getCode(), buffer, length);
+        writeFrame(kind.getCode(), buffer, length, promise);
         return true;
     }
 
@@ -150,8 +160,12 @@ public final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void writeFrame(int code, byte[] payload, int length) {
+        writeFrame(code, payload, length, channel.voidPromise());
+    }
+
+    private void writeFrame(int code, byte[] payload, int length, ChannelPromise promise) {
         ByteBuf buffer = channel.alloc().ioBuffer(FrameDecoder.HEADER_BYTES + length);
         buffer.writeInt(length).writeByte(code).writeBytes(payload, 0, length);
-        var _ = channel.writeAndFlush(buffer, channel.voidPromise());
+        var _ = channel.writeAndFlush(buffer, promise);
     }
 }

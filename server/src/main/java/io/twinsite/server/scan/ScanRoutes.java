@@ -42,6 +42,7 @@ public final class ScanRoutes {
 
     public ScanRoutes(NodeServices services, LeaderRouter router, LocalReplicas replicas, DocumentGateway documents) {
         this.router = router;
+        budget.registerPool(services.portMemory(), "scans");
         this.partitionCount = services.config().partitionCount();
         String cursorPrefix = "%s.%s.%d."
                 .formatted(services.config().clusterId(), router.getLocalSite().getName(), partitionCount);

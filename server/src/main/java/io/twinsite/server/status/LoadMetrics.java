@@ -59,7 +59,8 @@ final class LoadMetrics {
                                 shard.getStoreContext().getResourceLimits().getMemory().listDescendants().stream()
                                         .collect(Collectors.toMap(MemoryBudget::getPath, getter))))
                 .forEach(shardBytes -> shardBytes.forEach((path, bytes) -> bytesByPath.merge(path, bytes, Long::sum)));
-        services.portMemory()
+        services.memory()
+                .getRoot()
                 .listDescendants()
                 .forEach(budget -> bytesByPath.put(budget.getPath(), getter.apply(budget)));
         return Map.copyOf(bytesByPath);

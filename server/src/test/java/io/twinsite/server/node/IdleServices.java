@@ -9,7 +9,7 @@ import io.twinsite.protocol.config.Member;
 import io.twinsite.protocol.config.NodeConfig;
 import io.twinsite.protocol.config.NodeName;
 import io.twinsite.protocol.config.Tuning;
-import io.twinsite.server.buffer.BufferBudget;
+import io.twinsite.server.buffer.NodeMemory;
 import io.twinsite.server.peer.ClusterMembers;
 import io.twinsite.server.peer.ClusterRpc;
 import io.twinsite.server.peer.PeerIdentity;
@@ -54,7 +54,7 @@ public final class IdleServices {
                 new ClusterRpc(new EmbeddedChannel().eventLoop(), identity, members),
                 null,
                 new HealthState(),
-                BufferBudget.createPortMemory(),
+                new NodeMemory(Runtime.getRuntime().maxMemory(), 1, 0, () -> 0),
                 new ShardGroup(List.of(), 1));
     }
 }

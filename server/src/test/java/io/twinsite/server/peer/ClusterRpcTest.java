@@ -83,7 +83,6 @@ final class ClusterRpcTest {
 
     /** The handler stands for a shard that is too busy to take the requests. */
     @Test
-    @ExpectedFailure(messagePattern = "(?s).*bytes of running requests.*")
     void boundsRunningRequestsOverAllCallers() {
         var runningBytes = new AtomicLong();
         var handlersReleased = new CompletableFuture<byte[]>();
@@ -102,6 +101,35 @@ final class ClusterRpcTest {
             }
 
             assertThat(runningBytes.get()).as("bytes of running requests").isLessThanOrEqualTo(4L * request.length);
+            assertThatThrownBy(() -> callNode(CALLEE, "hold", request))
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            RpcException.class,
+                            failure -> assertThat(failure.wasSent()).isFalse());
+            assertThat(callNode(CALLEE, "echo", new byte[1000])).hasSize(1000);
+        } finally {
+            handlersReleased.complete(new byte[0]);
+        }
+    }
+
+    @Test
+    void admitsRequestsBeyondThoseThatTheirHandlersHaveReleased() {
+        var runningCount = new AtomicLong();
+        var handlersReleased = new CompletableFuture<byte[]>();
+        callee.registerHandler("release", _ -> {
+            ClusterRpc.getRequestRelease().run();
+            runningCount.incrementAndGet();
+            return handlersReleased.join();
+        });
+        byte[] request = new byte[Limits.MAX_BODY_BYTES];
+        try {
+            for (int index = 0; index < 5; index++) {
+                long previousCount = runningCount.get();
+                var call = caller.callNode(CALLEE, "release", request, Duration.ofMinutes(1));
+                waitUntil(() -> call.isDone() || runningCount.get() > previousCount);
+            }
+
+            assertThat(runningCount).hasValue(5);
         } finally {
             handlersReleased.complete(new byte[0]);
         }

@@ -44,7 +44,7 @@ final class RetryStormScenario implements Scenario {
     private static LoadReport applyOverload(ScenarioRun run, long capacity, int factor) {
         BenchOptions options = run.getOptions();
         BenchSession session = run.getSession();
-        long initialElectionCount = countElections(run);
+        long initialRevision = sumMapRevisions(run);
         LoadShape shape = run.createShape(factor * capacity)
                 .setMix(Mix.UPSERT)
                 .setWarmup(SETTLE_TIME)
@@ -61,13 +61,13 @@ final class RetryStormScenario implements Scenario {
         long goodputPercent = 100 * report.writesPerSecond() / (Site.values().length * capacity);
         run.expectTimedAtLeast("goodput_percent" + suffix, goodputPercent, MIN_GOODPUT_PERCENT);
         run.expectTimedAtMost("peak_lag_millis" + suffix, report.server().peakLagMillis(), ServiceLevel.MAX_LAG_MILLIS);
-        run.expectTimedAtMost("election_count" + suffix, countElections(run) - initialElectionCount, 0);
+        run.expectTimedAtMost("map_revision_increase" + suffix, sumMapRevisions(run) - initialRevision, 0);
         run.addFigure("unsent_count" + suffix, report.total().unsentCount());
         return report;
     }
 
-    /** A map's revision is the sum of its partitions' election counts, plus a constant. */
-    private static long countElections(ScenarioRun run) {
+    /** A map's revision rises with every election. */
+    private static long sumMapRevisions(ScenarioRun run) {
         return run.getWorkers()
                 .<Long>runAction((worker, result) -> result.accept(Stream.of(Site.values())
                         .mapToLong(site -> worker.getClient(site)

@@ -37,7 +37,7 @@ public final class ResourceLimits {
     private final MemoryBudget drains;
     private final MemoryBudget mergeScans;
     private final MemoryBudget fragments;
-    private long pendingWinnerBytes;
+    private final MemoryBudget winnerCopies;
     private long tickReadBytes;
     private int activeRequestCount;
     private int deferredReplyCount;
@@ -50,6 +50,7 @@ public final class ResourceLimits {
         uncommitted = memory.createChildWithLimit("uncommitted", settings.maxPendingBytes());
         drains = uncommitted.createChild("lock_drains", 4);
         mergeScans = uncommitted.createChild("merge_scans", 8);
+        winnerCopies = memory.createChildWithLimit("winner_copies", MAX_PENDING_WINNER_BYTES);
         fragments = memory.createChildWithLimit("entry_fragments", settings.maxPendingBytes() / 4);
     }
 
@@ -103,11 +104,11 @@ public final class ResourceLimits {
 
     /** Returns whether another conflict winner's content may be copied into an uncommitted entry. */
     public boolean hasWinnerCapacity() {
-        return pendingWinnerBytes < MAX_PENDING_WINNER_BYTES;
+        return winnerCopies.hasCapacity();
     }
 
     public void addPendingWinnerBytes(long deltaBytes) {
-        pendingWinnerBytes += deltaBytes;
+        winnerCopies.reserveBytes(deltaBytes);
     }
 
     /** Returns whether the queue of a large document may add another batch to the uncommitted entries. */

@@ -27,6 +27,8 @@ public record StoreSettings(
         int changeFeedBytes,
         long backlogBudgetBytes,
         int entryFragmentBytes) {
+    private static final int UNCOMMITTED_DIVISOR = 16;
+
     public static final StoreSettings DEFAULTS = new StoreSettings(
             Duration.ofDays(3), null, Duration.ofSeconds(5), 1L << 30, 64 << 20, 500_000, 1 << 30, 4L << 30, 511 << 10);
 
@@ -45,6 +47,14 @@ public record StoreSettings(
         return createCopy(copy -> {
             copy.maxPendingBytes = newMaxPendingBytes;
             copy.changeFeedBytes = newChangeFeedBytes;
+        });
+    }
+
+    /** The default for uncommitted entries holds three bodies of the maximum size, so less memory does not lower it. */
+    public StoreSettings withShardMemory(long newMemoryBytes) {
+        return createCopy(copy -> {
+            copy.memoryBytes = newMemoryBytes;
+            copy.maxPendingBytes = Math.max(DEFAULTS.maxPendingBytes, newMemoryBytes / UNCOMMITTED_DIVISOR);
         });
     }
 

@@ -15,6 +15,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.Response.Failure;
 import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.scheduler.PressureLevel;
 import io.twinsite.scheduler.WorkQueue;
 import java.util.function.Consumer;
@@ -27,7 +28,10 @@ public final class AdmissionController {
     /** Leaves a request time to commit before the SDKs' default timeout of 2.5 s. */
     static final long MAX_DELAY_NANOS = SECONDS.toNanos(1);
 
-    static final long MAX_WAITING_BYTES = 128 << 20;
+    /** Holds a few bodies of the maximum size. */
+    static final long MIN_WAITING_BYTES = 128 << 20;
+
+    private static final int WAITING_DIVISOR = 8;
 
     /** A release starts its key's earlier requests in one turn, which this bounds. */
     static final int MAX_REQUESTS_BEFORE_RELEASE = 64;
@@ -42,8 +46,6 @@ public final class AdmissionController {
             ErrorCode.OVERLOADED,
             "the request would wait too long: expected_delay_ms exceeds limit="
                     + NANOSECONDS.toMillis(DelayLimit.TARGET_DELAY_NANOS));
-    private static final Failure QUEUE_TOO_LARGE = new Failure(
-            ErrorCode.OVERLOADED, "too many requests are waiting: waiting_bytes exceeds limit=" + MAX_WAITING_BYTES);
     private static final Failure EXPIRED = new Failure(
             ErrorCode.OVERLOADED,
             "the request has waited too long: delay_ms exceeds limit=" + NANOSECONDS.toMillis(MAX_DELAY_NANOS));
@@ -89,7 +91,8 @@ public final class AdmissionController {
     private final DelayLimit delayLimit = new DelayLimit();
     private final LatencyHistogram delays = new LatencyHistogram();
     private final Runnable startTask = this::startWaitingRequests;
-    private long waitingBytes;
+    private final MemoryBudget waitingMemory;
+    private final Failure queueTooLarge;
     private long requestCount;
 
     private long unansweredCount;
@@ -167,11 +170,19 @@ public final class AdmissionController {
         }
     }
 
-    public AdmissionController(Host host, WorkQueue workQueue, int shardCount) {
+    public AdmissionController(Host host, WorkQueue workQueue, MemoryBudget shardMemory, int shardCount) {
         this.host = host;
         this.workQueue = workQueue;
         this.prefetches = new PrefetchQueue(host::prefetchDocument, host::runLater, host::getMonotonicNanos);
         this.largeWrites = new LargeWriteRouter(host, shardCount);
+        waitingMemory = shardMemory.createChildWithLimit(
+                "waiting_requests", Math.max(MIN_WAITING_BYTES, shardMemory.getLimitBytes() / WAITING_DIVISOR));
+        queueTooLarge = new Failure(
+                ErrorCode.OVERLOADED,
+                "too many requests are waiting: waiting_bytes exceeds limit=" + waitingMemory.getLimitBytes());
+        shardMemory.addSharedChild(
+                "waiting_large_writes", LargeWriteQueue.MAX_WAITING_BYTES, largeWrites::getWaitingBytes);
+        shardMemory.addSharedChild("waiting_for_loads", PrefetchQueue.MAX_WAITING_BYTES, prefetches::getWaitingBytes);
     }
 
     /** Requests for one key start in the order of their arrival. {@code callback} runs once. */
@@ -290,7 +301,7 @@ public final class AdmissionController {
             if (index++ < MAX_REQUESTS_BEFORE_RELEASE || workQueue.hasBudget()) {
                 startOrRefuseRequest(pending);
             } else {
-                waitingBytes -= pending.sizeBytes;
+                waitingMemory.releaseBytes(pending.sizeBytes);
                 pending.callback.accept(TOO_MANY_BEFORE_RELEASE);
             }
         }
@@ -304,11 +315,11 @@ public final class AdmissionController {
         long position = waitingRequests.estimatePosition(pending.request.key());
         if (!delayLimit.tryAdmit(position, waitingRequests.getRoundLength(), pending.enqueueNanos)) {
             pending.callback.accept(QUEUE_TOO_SLOW);
-        } else if (waitingBytes + pending.sizeBytes > MAX_WAITING_BYTES) {
-            pending.callback.accept(QUEUE_TOO_LARGE);
+        } else if (!waitingMemory.hasCapacityFor(pending.sizeBytes)) {
+            pending.callback.accept(queueTooLarge);
         } else {
             waitingRequests.addElement(pending.request.key(), pending);
-            waitingBytes += pending.sizeBytes;
+            waitingMemory.reserveBytes(pending.sizeBytes);
             queueTaskIfNeeded();
         }
     }
@@ -332,7 +343,7 @@ public final class AdmissionController {
     }
 
     private void startOrRefuseRequest(PendingRequest pending) {
-        waitingBytes -= pending.sizeBytes;
+        waitingMemory.releaseBytes(pending.sizeBytes);
         long delayNanos = host.getMonotonicNanos() - pending.enqueueNanos;
         delays.recordNanos(delayNanos);
         if (delayNanos > MAX_DELAY_NANOS) {

@@ -73,6 +73,10 @@ final class LargeWriteRouter {
         pacedQueue.recordSmallRequest();
     }
 
+    long getWaitingBytes() {
+        return (long) pacedQueue.getWaitingBytes() + blockedKeyQueue.getWaitingBytes();
+    }
+
     private int getPacedLimit() {
         return LargeWriteQueue.MAX_WAITING_BYTES - blockedKeyQueue.getWaitingBytes();
     }

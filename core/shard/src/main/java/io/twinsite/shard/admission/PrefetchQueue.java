@@ -53,6 +53,10 @@ final class PrefetchQueue {
         return waitingByKey.size() >= loadLimit || waitingCount >= MAX_WAITING_COUNT / 2;
     }
 
+    long getWaitingBytes() {
+        return waitingBytes;
+    }
+
     boolean hasWaitingRequest(Key key) {
         return waitingCount > 0 && waitingByKey.containsKey(key);
     }

@@ -14,6 +14,7 @@ import io.twinsite.partition.api.Response;
 import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreCounter;
+import io.twinsite.scheduler.MemoryBudget;
 import io.twinsite.scheduler.PressureLevel;
 import io.twinsite.scheduler.ShardScheduler;
 import io.twinsite.scheduler.WorkClass;
@@ -34,8 +35,8 @@ class AdmissionControllerTest implements AdmissionController.Host {
     private static final int REQUESTS_PER_TURN = 200;
 
     private final ShardScheduler scheduler = new ShardScheduler(this::getMonotonicNanos);
-    private final AdmissionController controller =
-            new AdmissionController(this, scheduler.getQueue(WorkClass.CLIENT), 1);
+    private final AdmissionController controller = new AdmissionController(
+            this, scheduler.getQueue(WorkClass.CLIENT), MemoryBudget.createRoot("shard", 1 << 30), 1);
     private final List<Request> startedRequests = new ArrayList<>();
     private final List<Runnable> commitActions = new ArrayList<>();
     private final List<Runnable> scans = new ArrayList<>();
@@ -302,7 +303,7 @@ class AdmissionControllerTest implements AdmissionController.Host {
 
         IntStream.range(0, 10).forEach(_ -> submitCall(write));
 
-        assertThat(refusalCount).isEqualTo(10 - AdmissionController.MAX_WAITING_BYTES / Limits.MAX_BODY_BYTES);
+        assertThat(refusalCount).isEqualTo(10 - AdmissionController.MIN_WAITING_BYTES / Limits.MAX_BODY_BYTES);
     }
 
     private Request createLargeWrite() {
