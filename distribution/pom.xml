@@ -31,11 +31,6 @@
     </dependency>
     <dependency>
       <groupId>com.couchbase.client</groupId>
-      <artifactId>dcp-client</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.couchbase.client</groupId>
       <artifactId>java-client</artifactId>
       <scope>test</scope>
     </dependency>

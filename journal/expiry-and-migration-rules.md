@@ -46,10 +46,22 @@ about 50 bytes. What remains: a cluster that was *created* with both sites' cloc
 Three corrections come from reasoning alone:
 
 - A migrated tombstone is older than the retention on arrival. Its purge would raise `purgeFloor` within a minute, and the
-  rest of the migration would be refused. So its retention counts from its arrival. A cluster that has already purged
-  tombstones, expired ones included, still refuses older absent keys; migrating into it needs a floor per collection, or a
-  waiver from the operator.
+  rest of the migration would be refused. So its retention counts from its arrival. The link does not mark such a tombstone, so this applies to any that is over a
+  minute old on arrival.
 - "It never replaces a live write" holds only for a live write with a higher timestamp. If the source's clock is ahead, a late
-  copy can beat a write made after the switch, so the switch must wait until the clocks have passed the last copied timestamp.
+  copy can beat a write made after the switch, so `migrate` calls a switch safe only once both sites hold every copy.
 - Rule 10 assumes that a site's own timestamps rise with its stream (`RETAINED_TIMESTAMP`). A migrated write that a restore
   forgets, and that a later write displaces, therefore gets no `recovery` record. The source still holds it.
+
+### A cluster that has already purged tombstones
+
+It refuses every older absent key, and a trial with deletes or expiries is enough to get there.
+
+| Option | Result |
+|---|---|
+| A floor per collection | Not built. It needs a table that merges and rebuilds carry, and does not help the default collection |
+| An override that keeps the timestamp | Mutant `override-keeps-timestamp`: a version goes below a purged one (P2). Merges would also take the document for a purged one |
+| An override that dates the copy by rule 1 | Mutant `override-follows-rule-1`: a source write that is still in transit is skipped for good |
+| **An override that dates the copy `purgeFloor + 1`** | Holds in 14,875 states, provided that it copies the source's present version, as DCP does. It can revive a purged delete, so the operator must ask for it |
+
+In the simulator, one seed in 13 has migrated writes from 20 ms to 30 days old, a fifth of them overrides and a fifth repeated at the other site.

@@ -2,7 +2,8 @@
 """Checks rule 13 (migrated writes) exhaustively for one document at two sites, with rules 1-5 and 7.
 
 Either site may copy the source's writes in any order, and repeat them. Clients write with arbitrary clock readings, and
-the purge of another key may raise one site's purge floor. Each mutant takes one shortcut, and must violate a promise.
+the purge of another key may raise one site's purge floor. An override copies the source's present write just above that
+floor. Each mutant takes one shortcut, and must violate a promise.
 
 Usage: check_migration.py [scenario | mutant ...]
 """
@@ -25,6 +26,10 @@ class Write(NamedTuple):
 
 SOURCE_WRITES = (("put", 2), ("delete", 3), ("put", 4))
 
+# An override is sent only while the first source write is the present one, so the next ones follow every purge.
+LATER_SOURCE_WRITES = (("put", 20), ("delete", 21))
+LATE_ARRIVAL_TIME = 25
+
 
 class Site(NamedTuple):
     current: Write | None = None
@@ -46,6 +51,8 @@ class Budget(NamedTuple):
     locks: int = 0
     purges: int = 0
     other_purges: int = 0
+    overrides: int = 0
+    later_copies: int = 0
 
 
 def get_version(site: Site) -> Version:
@@ -96,6 +103,16 @@ class Model:
             stored = stored._replace(vector=site.vector)
         return stream_write(stored, write)
 
+    def override_purges(self, site: Site, write: Write) -> Site:
+        timestamp, site_id = write.version
+        if site.current is not None or timestamp > site.purge_floor:
+            return self.copy_write(site, write)
+        if self.mutant == "override-keeps-timestamp":
+            return stream_write(store_write(site, write), write)
+        if self.mutant == "override-follows-rule-1":
+            return write_locally(site, site_id, write.kind, LATE_ARRIVAL_TIME, timestamp)
+        return self.copy_write(site, Write(write.kind, (site.purge_floor + 1, site_id), site.purge_floor + 1))
+
     def resolve_write(self, site: Site, site_id: int, write: Write) -> Site:
         timestamp, origin = write.version
         if write.kind == "purge":
@@ -117,6 +134,13 @@ class Model:
             write = Write(kind, (timestamp, site_id), timestamp)
             outcome = site._replace(queue=(*site.queue, write)) if is_blocked else self.copy_write(site, write)
             yield outcome, budget._replace(copies=budget.copies - 1)
+        if budget.overrides and not is_blocked:
+            kind, timestamp = SOURCE_WRITES[0]
+            outcome = self.override_purges(site, Write(kind, (timestamp, site_id), timestamp))
+            yield outcome, budget._replace(overrides=budget.overrides - 1)
+        for kind, timestamp in LATER_SOURCE_WRITES if budget.later_copies and not is_blocked else ():
+            outcome = self.copy_write(site, Write(kind, (timestamp, site_id), timestamp))
+            yield outcome, budget._replace(later_copies=budget.later_copies - 1, overrides=0)
         for kind in ("put", "delete") if budget.writes and (site.locked or not is_blocked) else ():
             for reading in CLOCK_READINGS:  # With a lock, this is the holder's write.
                 outcome = write_locally(site._replace(locked=False), site_id, kind, reading)
@@ -189,6 +213,7 @@ class Model:
 SCENARIOS = {
     "purge": Budget(copies=3, writes=1, purges=2, other_purges=1),
     "locks": Budget(copies=2, writes=2, locks=1, purges=1),
+    "override": Budget(overrides=2, later_copies=1, writes=1, purges=1, other_purges=1),
 }
 MUTANTS = {
     "new-timestamp": "purge",
@@ -200,6 +225,8 @@ MUTANTS = {
     "skip-below-floor": "purge",
     "purge-floor-at-target": "purge",
     "queued-copy-follows-rule-1": "locks",
+    "override-keeps-timestamp": "override",
+    "override-follows-rule-1": "override",
 }
 
 if __name__ == "__main__":

@@ -422,6 +422,7 @@ paths:
           description: A list such as 0-15,20, or led for those that this node leads. By default all.
           schema: { type: string }
         - { name: kinds, in: query, description: "A list of put, delete and import; by default all. start alone selects no changes. Lines of the kinds start and lost are always sent.", schema: { type: string } }
+        - { name: collections, in: query, description: "A list such as fleet.pallets,_default._default; by default all.", schema: { type: string } }
         - name: cursor
           in: query
           description: >-

@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             VerifyCommand.class,
             ImporterCommand.class,
+            MigrateCommand.class,
             DocumentCommand.class,
             CollectionCommand.class,
             LoadCommand.class,

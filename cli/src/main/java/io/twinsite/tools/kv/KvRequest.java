@@ -2,12 +2,15 @@ package io.twinsite.tools.kv;
 
 import static io.twinsite.protocol.kv.KvFrame.NO_BYTES;
 
+import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.PathSpec;
+import io.twinsite.protocol.scan.PartitionPage;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One operation on a document.
@@ -47,6 +50,25 @@ public record KvRequest(int opcode, Key key, long cas, byte[] extras, byte[] val
 
     public static KvRequest ofRemove(Key key) {
         return new KvRequest(KvOpcode.REMOVE, key, 0, NO_BYTES, NO_BYTES);
+    }
+
+    /** Returns a write that keeps {@code sourceTimestamp} (rule 13), and can be repeated. Null {@code content} deletes. */
+    public static KvRequest ofMigration(Key key, @Nullable Content content, long sourceTimestamp) {
+        return ofMigration(key, content, sourceTimestamp, /* overridesPurges= */ false);
+    }
+
+    /** {@code overridesPurges} requires that the write is the source's present version of the key. */
+    public static KvRequest ofMigration(
+            Key key, @Nullable Content content, long sourceTimestamp, boolean overridesPurges) {
+        var extras = new ByteWriter(Long.BYTES + 1);
+        extras.writeLong(sourceTimestamp);
+        extras.writeBoolean(overridesPurges);
+        var value = new ByteWriter();
+        if (content != null) {
+            value.writeByte(PartitionPage.FORMAT_VERSION);
+            content.writeTo(value);
+        }
+        return new KvRequest(KvOpcode.MIGRATE, key, 0, extras.toByteArray(), value.toByteArray());
     }
 
     public static KvRequest ofLock(Key key, int durationSeconds) {

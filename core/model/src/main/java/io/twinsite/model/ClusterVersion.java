@@ -9,7 +9,7 @@ public final class ClusterVersion {
     /** The formats of release 0.3.0, the oldest that the other site may run. */
     public static final int OLDEST = 3;
 
-    /** Adds collections and expiry times. */
+    /** Adds collections, expiry times and migrated writes. */
     public static final int COLLECTIONS = 4;
 
     /** Adds the compression of bodies above 128 KiB. */

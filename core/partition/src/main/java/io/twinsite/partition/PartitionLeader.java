@@ -318,6 +318,9 @@ final class PartitionLeader {
             failure = RequestValidator.validateClusterVersion(request, context.getClusterVersion());
         }
         if (failure == null) {
+            failure = RequestValidator.validateSourceTimestamp(request, context);
+        }
+        if (failure == null) {
             failure = writeFence.findRefusal(request);
         }
         if (failure != null) {

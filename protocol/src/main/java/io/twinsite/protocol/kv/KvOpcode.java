@@ -66,6 +66,12 @@ public final class KvOpcode {
      */
     public static final int RENEW_FENCE = 0xef;
 
+    /**
+     * Twinsite's own: a write that keeps its source's timestamp (rule 13). Request extras: that timestamp (8 bytes), and 1 to
+     * override the purge floor or else 0 (1 byte). The value is empty for a delete, and otherwise that of {@code PUT /v1/content}.
+     */
+    public static final int MIGRATE = 0xee;
+
     /** The response's value is the Couchbase Server version whose protocol the port follows. */
     public static final int VERSION = 0x0b;
 

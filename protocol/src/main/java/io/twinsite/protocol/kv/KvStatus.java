@@ -74,5 +74,11 @@ public final class KvStatus {
     /** The write had no effect, because its fence is not current; see {@link KvOpcode#RENEW_FENCE}. */
     public static final int FENCED = 0x7e85;
 
+    /** A {@link KvOpcode#MIGRATE} had no effect, because the document or tombstone is at least as new. */
+    public static final int NOT_NEWER = 0x7e86;
+
+    /** A {@link KvOpcode#MIGRATE} had no effect, because the key is absent and a newer delete of it may have been purged. */
+    public static final int BELOW_PURGE_FLOOR = 0x7e87;
+
     private KvStatus() {}
 }

@@ -1,8 +1,6 @@
 package io.twinsite.server.api;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.twinsite.model.Attributes;
-import io.twinsite.model.ByteReader;
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
 import io.twinsite.model.Limits;
@@ -11,7 +9,7 @@ import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.Request;
 import io.twinsite.protocol.http.ApiHeaders;
 import io.twinsite.protocol.http.ApiPaths;
-import io.twinsite.protocol.scan.PartitionPage;
+import io.twinsite.server.gateway.ContentWrites;
 import io.twinsite.server.gateway.DocumentGateway;
 import io.twinsite.server.http.ApiException;
 import io.twinsite.server.http.ApiRequest;
@@ -55,18 +53,7 @@ final class ContentRoutes {
 
     private static Content decodeContent(byte[] body) {
         try {
-            ByteReader reader = PartitionPage.createVersionedReader(body);
-            Content content = Content.readFrom(reader);
-            if (reader.hasRemaining() || content.encoding() != Content.RAW) {
-                throw new MalformedDataException("expected one uncompressed content: encoding=%d, trailing_bytes=%d"
-                        .formatted(content.encoding(), reader.getRemainingBytes()));
-            }
-            for (String name : content.userAttributes().toMap().keySet()) {
-                if (Attributes.isLocalName(name)) {
-                    throw new MalformedDataException("attribute is site-local: name=" + name);
-                }
-            }
-            return content;
+            return ContentWrites.decodeContent(body);
         } catch (MalformedDataException exception) {
             throw ApiException.ofInvalidRequest("content is invalid: " + exception.getMessage());
         }

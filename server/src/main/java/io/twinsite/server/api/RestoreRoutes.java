@@ -21,6 +21,7 @@ import io.twinsite.protocol.http.ProblemCode;
 import io.twinsite.protocol.http.VersionJson;
 import io.twinsite.server.conflict.ConflictId;
 import io.twinsite.server.conflict.ConflictLog;
+import io.twinsite.server.gateway.ContentWrites;
 import io.twinsite.server.gateway.DocumentGateway;
 import io.twinsite.server.gateway.ReadBudget.Reservation;
 import io.twinsite.server.http.ApiException;
@@ -178,6 +179,7 @@ final class RestoreRoutes {
                     case CAS -> condition.cas() == metadata.cas();
                     case EXISTS -> !metadata.deleted();
                     case ABSENT -> metadata.deleted();
+                    case MIGRATED, MIGRATED_OVER_PURGES -> false;
                     case NONE -> true;
                 })
                 // Without a tombstone, nothing shows which delete was the last.

@@ -70,7 +70,7 @@ final class StoreResponses {
     private static ProblemCode toProblemCode(ErrorCode code) {
         return switch (code) {
             case NOT_FOUND, PATH_NOT_FOUND -> ProblemCode.NOT_FOUND;
-            case EXISTS, CAS_MISMATCH -> ProblemCode.PRECONDITION_FAILED;
+            case EXISTS, CAS_MISMATCH, NOT_NEWER, BELOW_PURGE_FLOOR -> ProblemCode.PRECONDITION_FAILED;
             case LOCKED -> ProblemCode.LOCKED;
             case NOT_LOCKED -> ProblemCode.NOT_LOCKED;
             case LOST_TO_HOLDER -> ProblemCode.LOST_TO_LOCK_HOLDER;

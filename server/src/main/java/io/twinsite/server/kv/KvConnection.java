@@ -225,7 +225,9 @@ final class KvConnection extends SimpleChannelInboundHandler<ByteBuf> implements
                     "command is not supported with a large body: opcode=0x%02x, body_bytes=%d, limit=%d"
                             .formatted(header.opcode(), header.getBodyLength(), MAX_CONTROL_BODY_BYTES));
         }
-        int limit = header.opcode() == KvOpcode.MUTATE_IN ? KvFrameParser.MAX_VALUE_BYTES : Limits.MAX_BODY_BYTES;
+        int limit = header.opcode() == KvOpcode.MUTATE_IN || header.opcode() == KvOpcode.MIGRATE
+                ? KvFrameParser.MAX_VALUE_BYTES
+                : Limits.MAX_BODY_BYTES;
         if (header.valueLength() > limit) {
             throw new RefusedException(
                     KvStatus.TOO_LARGE,

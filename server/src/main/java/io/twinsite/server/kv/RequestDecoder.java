@@ -11,6 +11,7 @@ import io.twinsite.partition.api.Update;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvOpcode;
 import io.twinsite.protocol.kv.KvStatus;
+import io.twinsite.server.gateway.ContentWrites;
 import io.twinsite.server.security.Permission;
 import io.twinsite.server.security.Principal;
 import java.util.concurrent.ThreadLocalRandom;
@@ -71,7 +72,7 @@ final class RequestDecoder {
             case KvOpcode.MUTATE_IN -> Permission.IMPORT;
             case KvOpcode.UPSERT, KvOpcode.INSERT, KvOpcode.REPLACE, KvOpcode.REMOVE -> Permission.WRITE;
             case KvOpcode.INCREMENT, KvOpcode.DECREMENT, KvOpcode.GET_AND_LOCK, KvOpcode.UNLOCK -> Permission.WRITE;
-            case KvOpcode.TOUCH, KvOpcode.GET_AND_TOUCH, KvOpcode.RENEW_FENCE -> Permission.WRITE;
+            case KvOpcode.TOUCH, KvOpcode.GET_AND_TOUCH, KvOpcode.RENEW_FENCE, KvOpcode.MIGRATE -> Permission.WRITE;
             default -> null;
         };
     }
@@ -84,6 +85,7 @@ final class RequestDecoder {
         return switch (frame.opcode()) {
             case KvOpcode.MUTATE_IN -> MutateInDecoder.decodeMutation(frame, key, principal, preservesExpiry);
             case KvOpcode.INCREMENT, KvOpcode.DECREMENT -> decodeIncrement(frame, key);
+            case KvOpcode.MIGRATE -> decodeMigration(frame, key);
             case KvOpcode.GET_AND_LOCK -> decodeLock(frame, key);
             case KvOpcode.TOUCH, KvOpcode.GET_AND_TOUCH -> decodeTouch(frame, key);
             case KvOpcode.GET -> {
@@ -150,6 +152,15 @@ final class RequestDecoder {
         return new Request.Write(
                         key, new Update.Put(flags, frame.value()), selectCondition(frame.cas(), conditionWithoutCas))
                 .withExpiry(KvExpiry.decodeExpiry(extras.readInt(), preservesExpiry));
+    }
+
+    private static Request decodeMigration(KvFrame frame, Key key) {
+        requireLength("extras_bytes", frame.extras(), Long.BYTES + 1);
+        var extras = new ByteReader(frame.extras());
+        var condition = Condition.ofMigration(extras.readLong(), extras.readBoolean());
+        return frame.value().length == 0
+                ? new Request.Write(key, new Update.Delete(), condition)
+                : ContentWrites.createWrite(key, ContentWrites.decodeContent(frame.value()), condition);
     }
 
     private static Request decodeIncrement(KvFrame frame, Key key) {

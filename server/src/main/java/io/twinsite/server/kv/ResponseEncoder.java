@@ -156,6 +156,8 @@ record ResponseEncoder(ReplyFactory reply, @Nullable PathLookup lookup, Response
             case LOCKED -> KvStatus.LOCKED;
             case NOT_LOCKED -> KvStatus.NOT_LOCKED;
             case FENCED -> KvStatus.FENCED;
+            case NOT_NEWER -> KvStatus.NOT_NEWER;
+            case BELOW_PURGE_FLOOR -> KvStatus.BELOW_PURGE_FLOOR;
             case NOT_LEADER -> KvStatus.NOT_MY_PARTITION;
             case AMBIGUOUS -> KvStatus.AMBIGUOUS;
             case OVERLOADED, DISK_FULL -> KvStatus.TEMPORARY_FAILURE;

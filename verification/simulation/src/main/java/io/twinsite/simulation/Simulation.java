@@ -45,6 +45,9 @@ public final class Simulation {
 
     private static final int EXPIRY_PERIOD = 500;
 
+    /** One seed in this many has migrated writes. */
+    private static final int MIGRATION_PERIOD = 13;
+
     private static final double DEGRADATION_TRIAL_PROBABILITY = 0.06;
 
     private final Scheduler scheduler;
@@ -82,6 +85,9 @@ public final class Simulation {
         workload = new Workload(cluster, invariants);
         if (Math.floorMod(seed, EXPIRY_PERIOD) >= FIRST_EXPIRY_SEED) {
             workload.enableExpiry();
+        }
+        if (Math.floorMod(seed, MIGRATION_PERIOD) == MIGRATION_PERIOD - 1) {
+            workload.enableMigration();
         }
         workload.scheduleBurst(profile);
         faults = new FaultInjector(

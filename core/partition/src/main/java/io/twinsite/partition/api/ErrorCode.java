@@ -45,5 +45,11 @@ public enum ErrorCode {
     /** The attribute is {@code _vv}, or its name starts with a dollar sign. */
     READ_ONLY_ATTRIBUTE,
     /** The stored document is damaged, and no identical copy is reachable. */
-    DATA_LOST
+    DATA_LOST,
+
+    /** A migrated write is not newer than the document or tombstone. */
+    NOT_NEWER,
+
+    /** A migrated write found no document, and may be older than a purged tombstone of its key. */
+    BELOW_PURGE_FLOOR
 }

@@ -157,7 +157,7 @@ public final class DocumentWriter {
         return purgeFloor + Math.max(0, MAX_ORDERED_DISTANCE_MILLIS - distanceMillis);
     }
 
-    private long getStoredTimestampFloor(Metadata current) {
+    long getStoredTimestampFloor(Metadata current) {
         long timestamp = current.timestamp();
         return timestamp == Version.NONE.timestamp() ? state.getValue(HeaderField.PURGE_FLOOR) : timestamp;
     }

@@ -21,6 +21,19 @@ public final class Failures {
         return new Failure(ErrorCode.CAS_MISMATCH, "the document has another CAS: cas=" + Long.toUnsignedString(cas));
     }
 
+    static Failure ofNotNewer(long sourceTimestamp, long timestamp) {
+        return new Failure(
+                ErrorCode.NOT_NEWER,
+                "the document is at least as new: source_timestamp=" + sourceTimestamp + ", timestamp=" + timestamp);
+    }
+
+    static Failure ofBelowPurgeFloor(Key key, long sourceTimestamp, long purgeFloor) {
+        return new Failure(
+                ErrorCode.BELOW_PURGE_FLOOR,
+                "a newer delete of the key may have been purged: key=%s, source_timestamp=%d, purge_floor=%d"
+                        .formatted(key, sourceTimestamp, purgeFloor));
+    }
+
     public static Failure ofStaleToken(Key key) {
         return new Failure(ErrorCode.CAS_MISMATCH, "the lock token is wrong or has expired: key=" + key);
     }

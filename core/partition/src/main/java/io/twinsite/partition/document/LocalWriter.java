@@ -98,7 +98,16 @@ public final class LocalWriter {
         if (failure != null) {
             return failure;
         }
-        long timestamp = selectTimestamp(current, arrivalTimestamp, isInherited);
+        long timestamp;
+        if (write.condition().isMigrated()) {
+            long floor = documents.getStoredTimestampFloor(current);
+            if (write.condition().cas() <= floor && write.condition().kind() == Condition.Kind.MIGRATED) {
+                return Failures.ofBelowPurgeFloor(key, write.condition().cas(), floor);
+            }
+            timestamp = Math.max(write.condition().cas(), floor + 1);
+        } else {
+            timestamp = selectTimestamp(current, arrivalTimestamp, isInherited);
+        }
         if (write.update() instanceof Update.Edit edit) {
             return applyEdit(write, current, edit, timestamp);
         }
@@ -170,7 +179,7 @@ public final class LocalWriter {
         boolean isLocalEdit = write.update() instanceof Update.Edit edit && edit.hasOnlyLocalEdits();
         return switch (write.condition().kind()) {
             case NONE, EXISTS -> !isLocalEdit;
-            case ABSENT, CAS -> false;
+            case ABSENT, CAS, MIGRATED, MIGRATED_OVER_PURGES -> false;
         };
     }
 
@@ -225,6 +234,10 @@ public final class LocalWriter {
             case NONE -> null;
             case ABSENT -> current.deleted() ? null : Failures.ofExists(key);
             case EXISTS -> current.deleted() ? Failures.ofNotFound(key) : null;
+            case MIGRATED, MIGRATED_OVER_PURGES ->
+                condition.cas() > current.timestamp()
+                        ? null
+                        : Failures.ofNotNewer(condition.cas(), current.timestamp());
             case CAS -> {
                 if (current.deleted()) {
                     yield Failures.ofNotFound(key);

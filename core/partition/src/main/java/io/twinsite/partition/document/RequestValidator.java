@@ -15,6 +15,7 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response.Failure;
 import io.twinsite.partition.api.SmallWrite;
 import io.twinsite.partition.api.Update;
+import io.twinsite.partition.shard.ShardContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,26 @@ public final class RequestValidator {
         if (write.expiry().hasTime()) {
             return refuseFeature("expiry", clusterVersion);
         }
+        if (write.condition().isMigrated()) {
+            return refuseFeature("migration", clusterVersion);
+        }
         return request.key().getCollection().isDefault() ? null : refuseFeature("collections", clusterVersion);
+    }
+
+    /** Refuses a migrated write whose timestamp is not positive, or is in the future (rule 8). */
+    public static @Nullable Failure validateSourceTimestamp(Request request, ShardContext context) {
+        if (!(request instanceof Request.Write write && write.condition().isMigrated())) {
+            return null;
+        }
+        long timestamp = write.condition().cas();
+        long limit =
+                context.getWallNanos() + context.getSettings().clockSkewBound().toNanos();
+        return timestamp > 0 && timestamp <= limit
+                ? null
+                : new Failure(
+                        ErrorCode.INVALID,
+                        "source_timestamp must be positive, and at most clock_skew_bound ahead: source_timestamp=%d, limit=%d"
+                                .formatted(timestamp, limit));
     }
 
     private static Failure refuseFeature(String feature, ClusterVersion clusterVersion) {

@@ -7,6 +7,7 @@ import io.twinsite.model.Version;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.state.Table;
 import io.twinsite.storage.TableRecord;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A row of {@link Table#RECEIVED_TOMBSTONES}, which schedules a purge. The row of a tombstone that is overwritten stays
@@ -14,6 +15,7 @@ import io.twinsite.storage.TableRecord;
  */
 public record TombstoneRow(Key key, Version version) {
     private static final byte[] NO_BYTES = {};
+    private static final long MAX_ARRIVAL_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     public static TombstoneRow decodeRow(TableRecord row) {
         var reader = new ByteReader(row.key());
@@ -22,14 +24,20 @@ public record TombstoneRow(Key key, Version version) {
         return new TombstoneRow(Key.readFrom(reader), version);
     }
 
-    /** Returns whether the retention of {@code row} counts from an expiry. */
+    /** Returns whether the retention of {@code row} counts from an expiry or a late arrival. */
     public static boolean isOfExpiry(TableRecord row) {
         return row.value().length > 0;
     }
 
-    /** The retention counts from the version's timestamp or from {@code startNanos}, whichever is later. */
-    void putRow(LeaderState state, long startNanos) {
-        var retentionStart = new Version(Math.max(version.timestamp(), startNanos), version.site());
+    /**
+     * The retention counts from the version's timestamp or from {@code expiryNanos}, whichever is later. If both are long
+     * past it counts from now, so that a migrated tombstone raises no purge floor during its migration (rule 13).
+     */
+    void putRow(LeaderState state, long expiryNanos) {
+        long startNanos = Math.max(version.timestamp(), expiryNanos);
+        long nowNanos = state.getClock().getFloorLimit().getNanos();
+        var retentionStart =
+                new Version(nowNanos - startNanos > MAX_ARRIVAL_DELAY_NANOS ? nowNanos : startNanos, version.site());
         var writer = new ByteWriter();
         retentionStart.writeTo(writer);
         key.writeTo(writer);

@@ -37,8 +37,13 @@ final class DeferredWriteCodec {
     private static final Condition WRAPPER_CONDITION = Condition.ofCas(Long.MIN_VALUE);
 
     // An element's index is its code in the disk format.
-    private static final List<Condition.Kind> CONDITION_KINDS =
-            List.of(Condition.Kind.NONE, Condition.Kind.ABSENT, Condition.Kind.EXISTS, Condition.Kind.CAS);
+    private static final List<Condition.Kind> CONDITION_KINDS = List.of(
+            Condition.Kind.NONE,
+            Condition.Kind.ABSENT,
+            Condition.Kind.EXISTS,
+            Condition.Kind.CAS,
+            Condition.Kind.MIGRATED,
+            Condition.Kind.MIGRATED_OVER_PURGES);
     private static final List<AttributeEdit.Operation> OPERATIONS = List.of(
             AttributeEdit.Operation.UPSERT,
             AttributeEdit.Operation.INSERT,

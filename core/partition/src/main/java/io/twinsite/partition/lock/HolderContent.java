@@ -42,12 +42,15 @@ record HolderContent(LockServices services, Key key, LockRecord lockRecord) {
         return holder != null && position < holder.endPosition() ? holder : null;
     }
 
-    // An overtaken local write loses, fails or is an import, except for an insert after the holder's delete.
+    // An overtaken local write loses, fails or is an import, except for an insert after the holder's delete
+    // and a migrated write that is newer.
     private static boolean mayReplace(DeferredWrite write, HolderWrite holder) {
         return switch (write) {
             case DeferredWrite.Replicated replicated ->
                 replicated.mutation().version().isNewerThan(holder.version());
-            case DeferredWrite.Local local -> local.write().condition().kind() == Condition.Kind.ABSENT;
+            case DeferredWrite.Local local ->
+                local.write().condition().kind() == Condition.Kind.ABSENT
+                        || local.write().condition().isMigrated();
         };
     }
 }

@@ -28,6 +28,8 @@ public final class QueueSalvage {
             case DeferredWrite.Local local
             when local.write().update() instanceof Update.Edit edit
                     && (edit.needsOnlyMetadata() || edit.importOnly()) -> Optional.empty();
+            // Its client had no answer, and its arrival time would put it above newer writes.
+            case DeferredWrite.Local local when local.write().condition().isMigrated() -> Optional.empty();
             case DeferredWrite.Local local ->
                 Optional.of(new QueuedWrite(
                         createMutation(local, site), !local.write().isUnconditional()));

@@ -2,6 +2,7 @@ package io.twinsite.simulation.check;
 
 import io.twinsite.model.Document;
 import io.twinsite.model.Site;
+import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
@@ -62,6 +63,11 @@ final class ClockCorrection implements Invariant {
     @Override
     public void onOperationCompleted(Operation operation) {
         if (!(operation.response() instanceof Response.Written written) || !isSettledAt(operation.startNanos())) {
+            return;
+        }
+        if (operation.request() instanceof Request.Write write
+                && write.condition().isMigrated()) {
+            // No clock dates it (rule 13), and Linearizability checks its timestamp.
             return;
         }
         var document = history.getDocument(operation.site(), operation.getKey());

@@ -151,6 +151,15 @@ final class Linearizability implements Invariant {
                 operation,
                 states);
         Violation.checkThat(
+                !write.condition().isMigrated()
+                        || written.timestamp() == write.condition().cas()
+                        || (write.condition().kind() == Condition.Kind.MIGRATED_OVER_PURGES
+                                && states.get(index - 1).isDeleted()
+                                && written.timestamp() > write.condition().cas()),
+                "rule 13: a migrated write lost its timestamp",
+                operation,
+                states);
+        Violation.checkThat(
                 satisfiesCondition(states.get(index - 1), write.condition()),
                 "P2: a write ignored its condition",
                 operation,
@@ -163,6 +172,10 @@ final class Linearizability implements Invariant {
             case EXISTS -> !state.isDeleted();
             case CAS_MISMATCH ->
                 request instanceof Request.Write write && write.condition().cas() != state.cas();
+            case NOT_NEWER ->
+                request instanceof Request.Write write
+                        && write.condition().cas() <= state.version().timestamp();
+            case BELOW_PURGE_FLOOR -> state.isDeleted();
             default -> true;
         };
     }
@@ -172,6 +185,10 @@ final class Linearizability implements Invariant {
             case NONE -> true;
             case ABSENT -> state.isDeleted();
             case EXISTS -> !state.isDeleted();
+            // A tombstone that has been purged is at or below the floor.
+            case MIGRATED -> condition.cas() > state.version().timestamp();
+            case MIGRATED_OVER_PURGES ->
+                state.isDeleted() || condition.cas() > state.version().timestamp();
             case CAS -> !state.isDeleted() && (condition.hasLockToken() || condition.cas() == state.cas());
         };
     }

@@ -38,6 +38,7 @@ final class StreamCopies implements Invariant {
         final Map<Key, Copy> copies = new HashMap<>();
         Position position = Position.START;
         int stepCount;
+        long appliedIndex;
 
         @Nullable
         DocumentStream stream;
@@ -88,10 +89,11 @@ final class StreamCopies implements Invariant {
         PartitionQueries queries = leader.getQueries();
         FailoverLog log = queries.getFailoverLog();
         DocumentStream stream = consumer.stream;
-        if (history.isIntact(leader.group()) && log.lastSequence() < consumer.position.snapshotEnd()) {
-            // The server waits for a read-index here.
+        if (history.isIntact(leader.group()) && leader.partition().getAppliedIndex() < consumer.appliedIndex) {
+            // This leader is deposed. The server confirms its leadership before it asks for a rollback.
             return false;
         }
+        consumer.appliedIndex = leader.partition().getAppliedIndex();
         if (stream == null || log.lastSequence() < consumer.position.snapshotEnd()) {
             if (!consumer.position.canResume(log, /* needsPurgedDeletes= */ true)) {
                 rollBack(leader, consumer);
@@ -136,7 +138,8 @@ final class StreamCopies implements Invariant {
                         || history.getLastDeleteSequence(leader.group()) > consumer.position.sequence(),
                 "a DCP stream was rolled back although no delete follows it",
                 leader,
-                consumer.position);
+                consumer.position,
+                leader.getQueries().getFailoverLog());
         cluster.getScheduler().addCoverage("dcp.rollbacks", 1);
         consumers.remove(leader.group());
     }

@@ -26,7 +26,7 @@ final class RequestSubmitter {
     }
 
     private static boolean tryAddSmallWrite(RequestBatch batch, Request.Write write, Consumer<Response> callback) {
-        if (write.replyWhenQueued()) {
+        if (write.replyWhenQueued() || write.condition().isMigrated()) {
             return false;
         }
         if (write.update() instanceof Update.Put(int flags, byte[] body, byte[] _)

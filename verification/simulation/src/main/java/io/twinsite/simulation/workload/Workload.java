@@ -13,6 +13,7 @@ import io.twinsite.partition.api.Update;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedWallClock;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,8 @@ public final class Workload {
     private static final int FLOOD_REQUEST_COUNT = 2_400;
     private static final Duration FLOOD_DURATION = Duration.ofMillis(1_200);
     private static final Duration MAX_BURST_DELAY = Duration.ofSeconds(14);
+    private static final List<Duration> MAX_SOURCE_AGES =
+            List.of(Duration.ofMillis(20), Duration.ofSeconds(2), Duration.ofDays(30));
     private static final String BODY_PREFIX =
             "state=IN_TRANSIT origin=Rotterdam destination=Chicago carrier=Vireo write=";
 
@@ -51,6 +54,7 @@ public final class Workload {
     private boolean isBurstSuspended;
     private @Nullable Runnable dueBurst;
     private @Nullable ExpiryMix expiryMix;
+    private double migrationProbability;
 
     public Workload(SimulatedCluster cluster, OperationListener listener) {
         scheduler = cluster.getScheduler();
@@ -116,6 +120,11 @@ public final class Workload {
     /** Adds touches, and gives writes expiry times. */
     public void enableExpiry() {
         expiryMix = new ExpiryMix(scheduler, scheduler.pickElement(List.of(0.1, 0.5, 0.9)));
+    }
+
+    /** Adds writes that keep a source timestamp (rule 13). */
+    public void enableMigration() {
+        migrationProbability = scheduler.pickElement(List.of(0.1, 0.5, 0.9));
     }
 
     /** From now on, the run fails unless each request reaches a leader within the timeout of the SDKs. */
@@ -190,6 +199,10 @@ public final class Workload {
             client.sendRequest(expiryMix.createTouch(key), _ -> {});
             return;
         }
+        if (migrationProbability > 0 && scheduler.drawBoolean(migrationProbability)) {
+            sendMigration(client, key);
+            return;
+        }
         switch (scheduler.pickElement(transactionCodes)) {
             case 0, 1 -> client.sendRequest(Request.Get.ofContent(key), _ -> {});
             case 2, 3 -> client.sendRequest(new Request.Get(key, true), _ -> {});
@@ -218,6 +231,22 @@ public final class Workload {
             case 9 -> lockDocument(client, key);
             case 10, 11 -> updateFromTwoClients(client, key);
             default -> sendWrite(client, key, createUpdate(), Condition.NONE);
+        }
+    }
+
+    /** Sometimes repeats the timestamp at the other site, with another body so that the checkers can tell the attempts apart. */
+    private void sendMigration(SimulatedClient client, Key key) {
+        long ageNanos = scheduler
+                .getRandom()
+                .nextLong(scheduler.pickElement(MAX_SOURCE_AGES).toNanos());
+        long timestamp = SimulatedWallClock.toTrueWallNanos(scheduler.getNowNanos()) - ageNanos;
+        var condition = Condition.ofMigration(timestamp, /* overridesPurges= */ scheduler.drawBoolean(0.2));
+        sendWrite(client, key, createUpdate(), condition);
+        if (scheduler.drawBoolean(0.2)) {
+            SimulatedClient otherClient = scheduler.pickElement(clients.stream()
+                    .filter(other -> other.getSite() != client.getSite())
+                    .toList());
+            sendWrite(otherClient, key, createUpdate(), condition);
         }
     }
 

@@ -1,0 +1,185 @@
+package io.twinsite.tools.migrate;
+
+import com.couchbase.client.dcp.Client;
+import com.couchbase.client.dcp.config.DcpControl;
+import com.couchbase.client.dcp.highlevel.FlowControlMode;
+import com.couchbase.client.dcp.highlevel.StreamOffset;
+import com.couchbase.client.dcp.message.PartitionAndSeqno;
+import io.netty.channel.EventLoopGroup;
+import io.twinsite.protocol.config.ClusterFile;
+import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.ClusterStatus;
+import io.twinsite.protocol.http.ReplicationSummary;
+import io.twinsite.tools.ToolException;
+import io.twinsite.tools.api.ApiClient;
+import io.twinsite.tools.api.ApiRequest;
+import io.twinsite.tools.api.CollectionClient;
+import io.twinsite.tools.kv.KvClient;
+import io.twinsite.tools.migrate.MigrationStatus.State;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import reactor.core.publisher.Mono;
+
+/** Follows a DCP source into one site, and judges when applications can switch. */
+public final class Migration implements AutoCloseable {
+    private static final int WINDOW_BYTES_PER_SOURCE_NODE = 4 << 20;
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(10);
+
+    /** The client closes a connection that is silent for twice this time. */
+    private static final int NOOP_INTERVAL_SECONDS = 20;
+
+    private final MigrationSettings settings;
+    private final CopiedOffsets offsets;
+    private final EventLoopGroup eventLoops = KvClient.createEventLoops(1);
+    private final KvClient target;
+    private final ApiClient api;
+    private final ChangeCopier copier;
+    private final Client source;
+    private @Nullable SourceEnd oldestEnd;
+
+    /** Every change that the source had at this time is copied. */
+    private @Nullable Long caughtUpNanos;
+
+    /** The source's last sequences, read after {@code startNanos}. */
+    private record SourceEnd(Map<Integer, Long> sequences, long startNanos) {}
+
+    public Migration(ClusterFile cluster, MigrationSettings settings) {
+        this.settings = settings;
+        offsets = new CopiedOffsets(MigrationCheckpoint.readFile(
+                settings.checkpointFile(), settings.source().bucket()));
+        offsets.createCheckpoint().writeFile(settings.checkpointFile());
+        target = KvClient.connect(eventLoops.next(), cluster, settings.site());
+        api = ApiClient.forSite(cluster, settings.site());
+        source = createClient(settings.source());
+        copier = new ChangeCopier(
+                source.sessionState(), target, new CollectionClient(api), offsets, settings.overridesPurges());
+        source.listener(copier, FlowControlMode.MANUAL);
+    }
+
+    /** Connects to the source, and opens its streams in the background. */
+    public void startCopying() {
+        try {
+            source.connect().block();
+        } catch (RuntimeException exception) {
+            throw new ToolException(
+                    "cannot open the source; check its address, bucket and credentials: source=" + settings.source(),
+                    exception);
+        }
+        var startOffsets = new HashMap<Integer, StreamOffset>();
+        for (int partition = 0; partition < source.numPartitions(); partition++) {
+            startOffsets.put(partition, offsets.getOffset(partition));
+        }
+        var _ = source.resumeStreaming(startOffsets)
+                .subscribe(
+                        null,
+                        failure -> copier.stopCopying(
+                                new ToolException("cannot stream from the source: cause=" + failure)));
+    }
+
+    /** Saves the checkpoint and compares it with the source, or throws why the migration has stopped. */
+    public MigrationStatus pollStatus() {
+        SourceEnd end = fetchSourceEnd();
+        Long remainingCount = end == null ? null : recordSourceEnd(end);
+        MigrationCheckpoint checkpoint = offsets.createCheckpoint();
+        checkpoint.writeFile(settings.checkpointFile());
+        copier.requireNoFailure();
+        return new MigrationStatus(
+                end == null ? State.SOURCE_UNREACHABLE : judgeState(checkpoint),
+                copier.getCopiedCount(),
+                copier.getSkippedCount(),
+                remainingCount,
+                caughtUpNanos == null ? null : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - caughtUpNanos),
+                checkpoint.rolledBackPartitions());
+    }
+
+    @Override
+    public void close() {
+        copier.stopCopying(new ToolException("the migration is closed"));
+        target.close();
+        source.close();
+        api.close();
+        KvClient.shutDownEventLoops(eventLoops);
+    }
+
+    private static Client createClient(MigrationSettings.Source source) {
+        Path caFile = source.caFile();
+        return Client.builder()
+                .connectionString(source.connectionString())
+                .credentials(source.username(), source.password())
+                .bucket(source.bucket())
+                .collectionsAware(true)
+                .xattrs(true)
+                .flowControl(WINDOW_BYTES_PER_SOURCE_NODE)
+                .controlParam(DcpControl.Names.SET_NOOP_INTERVAL, NOOP_INTERVAL_SECONDS)
+                .controlParam(DcpControl.Names.ENABLE_NOOP, true)
+                .optionalControlParam("enable_expiry_opcode", true)
+                .bootstrapTimeout(CONNECT_TIMEOUT)
+                .socketConnectTimeout(CONNECT_TIMEOUT.toMillis())
+                .securityConfig(security -> {
+                    security.enableTls(source.connectionString().startsWith("couchbases://"));
+                    if (caFile != null) {
+                        security.trustCertificate(caFile);
+                    }
+                })
+                .build();
+    }
+
+    private @Nullable SourceEnd fetchSourceEnd() {
+        long startNanos = System.nanoTime();
+        return source.getSeqnos()
+                .collectMap(PartitionAndSeqno::partition, PartitionAndSeqno::seqno)
+                .map(sequences -> new SourceEnd(sequences, startNanos))
+                .timeout(POLL_TIMEOUT)
+                .onErrorResume(_ -> Mono.empty())
+                .block();
+    }
+
+    /** Returns the number of sequences up to {@code end} that are not copied. */
+    private long recordSourceEnd(SourceEnd end) {
+        long remainingCount = offsets.countRemaining(end.sequences());
+        SourceEnd oldEnd = remainingCount == 0 ? end : oldestEnd;
+        if (oldEnd != null && offsets.countRemaining(oldEnd.sequences()) == 0) {
+            caughtUpNanos = oldEnd.startNanos();
+            oldestEnd = end;
+        } else if (oldEnd == null || remainingCount < offsets.countRemaining(oldEnd.sequences())) {
+            // The second case follows a rollback.
+            oldestEnd = end;
+        }
+        return remainingCount;
+    }
+
+    private State judgeState(MigrationCheckpoint checkpoint) {
+        if (caughtUpNanos == null) {
+            return State.COPYING;
+        }
+        long lastWriteNanos = copier.getLastWriteNanos();
+        // An earlier end says nothing about writes that the source has taken since, and that have not arrived.
+        boolean isCurrent = oldestEnd != null && oldestEnd.startNanos() == caughtUpNanos;
+        if (!isCurrent
+                || caughtUpNanos - lastWriteNanos < settings.quietPeriod().toNanos()) {
+            return State.FOLLOWING;
+        }
+        if (!checkpoint.rolledBackPartitions().isEmpty() && !settings.acceptsRollbacks()) {
+            return State.ROLLED_BACK;
+        }
+        return hasOtherSiteReceived(lastWriteNanos) ? State.SAFE_TO_SWITCH : State.REPLICATING;
+    }
+
+    // The backlog need not be empty, because other applications may already write to the target.
+    private boolean hasOtherSiteReceived(long lastWriteNanos) {
+        long idleMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastWriteNanos);
+        try {
+            ReplicationSummary stream = api.fetchJson(ApiRequest.get(ApiPaths.STATUS), ClusterStatus.class)
+                    .getSite(settings.site())
+                    .replication();
+            return stream.complete() && (stream.backlogCount() == 0 || stream.lagMillis() < idleMillis / 2);
+        } catch (ToolException _) {
+            return false;
+        }
+    }
+}

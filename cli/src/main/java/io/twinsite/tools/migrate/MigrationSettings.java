@@ -1,0 +1,33 @@
+package io.twinsite.tools.migrate;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of a {@link Migration}.
+ *
+ * @param site the target site that receives the writes
+ * @param quietPeriod how long the source must be without writes before a switch is safe
+ * @param acceptsRollbacks whether a switch can be safe although the source has asked for a rollback
+ */
+public record MigrationSettings(
+        Source source,
+        String site,
+        Path checkpointFile,
+        Duration quietPeriod,
+        boolean overridesPurges,
+        boolean acceptsRollbacks) {
+    /** A bucket of a Couchbase cluster or a Twinsite site. A {@code couchbases://} connection string selects TLS. */
+    public record Source(
+            String connectionString,
+            String bucket,
+            String username,
+            String password,
+            @Nullable Path caFile) {
+        @Override
+        public String toString() {
+            return "%s, bucket=%s, username=%s".formatted(connectionString, bucket, username);
+        }
+    }
+}

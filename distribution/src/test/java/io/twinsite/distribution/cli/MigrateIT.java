@@ -1,0 +1,99 @@
+package io.twinsite.distribution.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinsite.distribution.fixture.CommandResult;
+import io.twinsite.distribution.fixture.Commands;
+import io.twinsite.distribution.fixture.Conditions;
+import io.twinsite.distribution.fixture.TestCluster;
+import io.twinsite.protocol.config.Role;
+import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.tools.api.ApiRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Migrates one cluster into another, which has a different partition count. */
+class MigrateIT {
+    private static final int KEY_COUNT = 30;
+
+    @RegisterExtension
+    static final TestCluster SOURCE = new TestCluster("--partitions=4", "--shards=1");
+
+    @RegisterExtension
+    static final TestCluster TARGET = new TestCluster("--partitions=8", "--shards=1");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void copiesThroughFaultsAndKeepsApplicationsWrites() throws IOException, InterruptedException {
+        Path file = Files.writeString(directory.resolve("source.jsonl"), """
+                {"collection":"fleet.trucks","key":"full","body":{"n":1},"attributes":{"route":7},"expires_at":"2099-01-01T00:00:00Z"}
+                """);
+        SOURCE.runTwinsite("load", file.toString()).assertSuccess();
+        writeKeys("1");
+        List.of("replaced", "deleted-at-target", "deleted-at-source").forEach(key -> SOURCE.putDocument("east", key, "1"));
+        TARGET.putDocument("west", "replaced", "\"live\"");
+        TARGET.putDocument("east", "deleted-at-target", "2");
+        TARGET.getClient("east").fetchBytes(ApiRequest.delete(ApiPaths.DOCUMENT, "deleted-at-target"));
+        TARGET.getLink().cutLink();
+
+        Path log = directory.resolve("migrate.log");
+        Process migration = createCommand().redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        try {
+            TARGET.waitForDocument("east", "deleted-at-source", "1");
+            SOURCE.getNode("east-1").kill();
+            TARGET.getNode("east-2").kill();
+            writeKeys("2");
+            Conditions.waitUntilAsserted(() -> assertThat(log).content().contains("waiting for the other site"));
+            assertThat(log).content().doesNotContain("safe to switch");
+        } finally {
+            migration.destroyForcibly().waitFor();
+        }
+        writeKeys("3");
+        SOURCE.getClient("east").fetchBytes(ApiRequest.delete(ApiPaths.DOCUMENT, "deleted-at-source"));
+        TARGET.getLink().healLink();
+        TARGET.startNodes("east-2");
+
+        CommandResult result = Commands.runCommand(createCommand("--until-safe")).assertSuccess();
+
+        assertThat(result.stdout().lines().toList().getLast())
+                .startsWith((KEY_COUNT + 1) + " copied, 0 skipped, 0 remaining")
+                .endsWith("safe to switch");
+        for (int index = 0; index < KEY_COUNT; index++) {
+            TARGET.assertDocument("west", "key-" + index, "3");
+        }
+        TARGET.assertSitesIdentical();
+        TARGET.assertDocument("east", "replaced", "\"live\"");
+        assertThat(TARGET.runTwinsite("export", "--site=west").assertSuccess().stdout())
+                .doesNotContain("deleted-at")
+                .contains("\"fleet.trucks\"", "\"route\":7", "2099-01-01T00:00:00");
+    }
+
+    private static ProcessBuilder createCommand(String... options) {
+        var user = SOURCE.getLocalCluster().getCredentials().getUser(Role.READ_ONLY);
+        var arguments = new ArrayList<>(List.of(
+                "migrate",
+                SOURCE.getClusterFile().getSite("east").connectionString(),
+                "--source-username=" + user.username(),
+                "--quiet-period=1s"));
+        arguments.addAll(List.of(options));
+        ProcessBuilder command = TARGET.createTwinsiteCommand(arguments.toArray(String[]::new));
+        command.environment().put("TWINSITE_SOURCE_PASSWORD", user.password());
+        return command;
+    }
+
+    private static void writeKeys(String body) {
+        for (int index = 0; index < KEY_COUNT; index++) {
+            String key = "key-" + index;
+            Conditions.waitUntilAsserted(() -> SOURCE.putDocument("east", key, body));
+        }
+    }
+}
