@@ -151,7 +151,7 @@ final class LoadCommand implements Callable<Integer> {
         }
         return result.skippedCount() == 0
                 ? summary
-                : "%s Skipped %s whose key exists; --overwrite replaces them. The first: %s"
+                : "%s Skipped %s whose key exists; --overwrite replaces them, unless their source_timestamp is older. The first: %s"
                         .formatted(
                                 summary, formatCount(result.skippedCount()), String.join(", ", result.skippedKeys()));
     }

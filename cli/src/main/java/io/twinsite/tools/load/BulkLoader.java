@@ -89,6 +89,9 @@ public final class BulkLoader {
 
     private ContentWrite createWrite(LoadRecord record, boolean mayOmitCollections) {
         Content content = record.content();
+        if (record.sourceTimestamp() != 0) {
+            return ContentWrite.ofMigration(record.key(), content, record.sourceTimestamp());
+        }
         boolean overwrites = mode == ContentWrite.Mode.UPSERT;
         if (content == null && !overwrites) {
             throw new ToolException(
@@ -117,7 +120,8 @@ public final class BulkLoader {
                 deletedCount++;
             } else if (outcome.status() == WriteOutcome.Status.WRITTEN) {
                 loadedCount++;
-            } else if (outcome.status() == WriteOutcome.Status.REJECTED && write.mode() == ContentWrite.Mode.INSERT) {
+            } else if (outcome.status() == WriteOutcome.Status.REJECTED
+                    && (write.mode() == ContentWrite.Mode.INSERT || write.sourceTimestamp() != 0)) {
                 if (skippedCount++ < MAX_LISTED_KEY_COUNT) {
                     skippedKeys.add(write.key().toString());
                 }

@@ -68,7 +68,10 @@ public final class ContentClient implements AutoCloseable {
         }
         for (QueuedWrite queued : batch) {
             try {
-                var _ = WriteResolver.executeWrite(store, queued.write(), RESOLUTION_TIMEOUT)
+                ContentWrite write = queued.write();
+                var _ = (write.sourceTimestamp() == 0
+                                ? WriteResolver.executeWrite(store, write, RESOLUTION_TIMEOUT)
+                                : store.sendMigration(write))
                         .thenAccept(queued.outcome()::complete);
             } catch (RuntimeException e) {
                 queued.outcome().completeExceptionally(e);

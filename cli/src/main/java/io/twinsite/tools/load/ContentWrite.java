@@ -2,7 +2,9 @@ package io.twinsite.tools.load;
 
 import io.twinsite.model.Content;
 import io.twinsite.model.Key;
+import java.util.Objects;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write that replaces a document's body, flags and user attributes, or deletes it.
@@ -11,8 +13,10 @@ import java.util.OptionalLong;
  *     Mode#DELETE}
  * @param readTimestamp if the caller has just tested the condition of an insert or a replacement, the timestamp of the
  *     version that it saw, or 0 for none. That saves a read
+ * @param sourceTimestamp the timestamp that the write keeps (rule 13), which replaces any condition; 0 for none
  */
-public record ContentWrite(Key key, Content content, Mode mode, long expectedCas, OptionalLong readTimestamp) {
+public record ContentWrite(
+        Key key, Content content, Mode mode, long expectedCas, OptionalLong readTimestamp, long sourceTimestamp) {
     public enum Mode {
         INSERT,
         UPSERT,
@@ -21,8 +25,23 @@ public record ContentWrite(Key key, Content content, Mode mode, long expectedCas
         DELETE
     }
 
+    public ContentWrite(Key key, Content content, Mode mode, long expectedCas, OptionalLong readTimestamp) {
+        this(key, content, mode, expectedCas, readTimestamp, 0);
+    }
+
     public ContentWrite(Key key, Content content, Mode mode, long expectedCas) {
         this(key, content, mode, expectedCas, OptionalLong.empty());
+    }
+
+    /** Null {@code content} deletes. */
+    static ContentWrite ofMigration(Key key, @Nullable Content content, long sourceTimestamp) {
+        return new ContentWrite(
+                key,
+                Objects.requireNonNullElse(content, Content.EMPTY),
+                content == null ? Mode.DELETE : Mode.UPSERT,
+                0,
+                OptionalLong.empty(),
+                sourceTimestamp);
     }
 
     public ContentWrite(Key key, Content content, Mode mode) {

@@ -30,6 +30,9 @@ final class RecordParser {
     /** Data frame libraries write an integer column that has gaps with a decimal point, and some tools quote numbers. */
     private static final Pattern FLAGS_SYNTAX = Pattern.compile("([0-9]{1,10})(?:\\.0+)?");
 
+    /** Excludes times in seconds, milliseconds or microseconds. */
+    private static final Pattern TIMESTAMP_SYNTAX = Pattern.compile("[1-9][0-9]{17}|[1-8][0-9]{18}");
+
     private final JsonParser parser;
     private final byte[] line;
 
@@ -40,6 +43,7 @@ final class RecordParser {
     private @Nullable CollectionName collection;
     private @Nullable Boolean isDeleted;
     private long expiryMillis = Content.NO_EXPIRY;
+    private long sourceTimestamp;
     private int defaultFlags = Content.JSON_FLAGS;
 
     /** {@code parser} is at the start of the object. */
@@ -58,7 +62,7 @@ final class RecordParser {
         }
         CollectionName recordCollection = requireNonNullElse(collection, defaultCollection);
         Key recordKey = recordCollection.isDefault() ? key : new Key(recordCollection, key.getBytes());
-        return new LoadRecord(lineNumber, recordKey, createContent());
+        return new LoadRecord(lineNumber, recordKey, createContent(), sourceTimestamp);
     }
 
     /** Returns null for a delete. */
@@ -115,6 +119,10 @@ final class RecordParser {
                 requireField(expiryMillis == Content.NO_EXPIRY, field);
                 expiryMillis = ExpiryTimes.parseTime(parseOptionalText(field));
             }
+            case "source_timestamp" -> {
+                requireField(sourceTimestamp == 0, field);
+                sourceTimestamp = parseSourceTimestamp();
+            }
             case "flags" -> {
                 requireField(flags == null, field);
                 flags = parseFlags();
@@ -132,6 +140,17 @@ final class RecordParser {
                     "field \"%s\" must be a string: value=%.40s".formatted(field, parser.getText()));
         }
         return parser.getValueAsString();
+    }
+
+    // A number with a fraction or an exponent has lost its last digits. Null must not turn a copy into a new write.
+    private long parseSourceTimestamp() throws IOException {
+        String text = parser.getText();
+        if (!TIMESTAMP_SYNTAX.matcher(text).matches()) {
+            throw new IllegalArgumentException(
+                    "field \"source_timestamp\" must be whole nanoseconds since 1970, with 18 or 19 digits: value=%.40s"
+                            .formatted(text));
+        }
+        return Long.parseLong(text);
     }
 
     private int parseFlags() throws IOException {

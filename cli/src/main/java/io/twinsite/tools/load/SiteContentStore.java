@@ -92,8 +92,8 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
     @Override
     public CompletableFuture<DocumentState> readState(Key key) {
         return fences.getFence(key)
-                .thenCompose(
-                        _ -> sendRead(new KvRequest(KvOpcode.LOOKUP_IN, key, 0, ACCESS_DELETED_EXTRAS, stateSpecs)))
+                .thenCompose(_ ->
+                        sendRepeatable(new KvRequest(KvOpcode.LOOKUP_IN, key, 0, ACCESS_DELETED_EXTRAS, stateSpecs)))
                 .thenApply(response -> switch (response.partitionOrStatus()) {
                     case KvStatus.SUCCESS -> toState(DocumentState.Presence.LIVE, response);
                     case KvStatus.SUCCESS_DELETED -> toState(DocumentState.Presence.ABSENT, response);
@@ -105,7 +105,7 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
 
     @Override
     public CompletableFuture<Boolean> hasContent(Key key, Content content) {
-        return sendRead(KvRequest.ofGet(key)).thenApply(response -> switch (response.partitionOrStatus()) {
+        return sendRepeatable(KvRequest.ofGet(key)).thenApply(response -> switch (response.partitionOrStatus()) {
             case KvStatus.SUCCESS ->
                 ByteBuffer.wrap(response.extras()).getInt() == content.flags()
                         && Arrays.equals(response.value(), content.body());
@@ -128,6 +128,17 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
                                 () -> sendHttpRequest(write.key(), toHttpRequest(write, fence)), httpExecutor));
     }
 
+    /** Repeating a migrated write is harmless, so it needs no read and no fence. */
+    CompletableFuture<WriteOutcome> sendMigration(ContentWrite write) {
+        boolean isDelete = write.mode() == ContentWrite.Mode.DELETE;
+        return sendRepeatable(
+                        KvRequest.ofMigration(write.key(), isDelete ? null : write.content(), write.sourceTimestamp()))
+                .thenApply(response -> response.partitionOrStatus() == KvStatus.NOT_NEWER
+                                || (isDelete && response.partitionOrStatus() == KvStatus.BELOW_PURGE_FLOOR)
+                        ? new WriteOutcome(WriteOutcome.Status.REJECTED, describeResponse(response))
+                        : toOutcome(response));
+    }
+
     @Override
     public void close() {
         kvClient.close();
@@ -137,7 +148,7 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
     }
 
     private CompletableFuture<Long> renewFence(Key key, long revokedFence) {
-        return sendRead(KvRequest.ofRenewFence(key, revokedFence))
+        return sendRepeatable(KvRequest.ofRenewFence(key, revokedFence))
                 .thenApply(response -> switch (response.partitionOrStatus()) {
                     case KvStatus.SUCCESS -> response.cas();
                     // The site runs release 0.3.0.
@@ -156,15 +167,15 @@ final class SiteContentStore implements ContentStore, AutoCloseable {
         });
     }
 
-    private CompletableFuture<KvFrame> sendRead(KvRequest request) {
-        return sendRead(request, System.nanoTime() + REQUEST_TIMEOUT.toNanos());
+    private CompletableFuture<KvFrame> sendRepeatable(KvRequest request) {
+        return sendRepeatable(request, System.nanoTime() + REQUEST_TIMEOUT.toNanos());
     }
 
-    private CompletableFuture<KvFrame> sendRead(KvRequest request, long deadlineNanos) {
+    private CompletableFuture<KvFrame> sendRepeatable(KvRequest request, long deadlineNanos) {
         return kvClient.submitRequest(request, Duration.ofNanos(deadlineNanos - System.nanoTime()))
                 .thenCompose(response ->
                         response.partitionOrStatus() == KvStatus.AMBIGUOUS && System.nanoTime() - deadlineNanos < 0
-                                ? sendRead(request, deadlineNanos)
+                                ? sendRepeatable(request, deadlineNanos)
                                 : CompletableFuture.completedFuture(response));
     }
 

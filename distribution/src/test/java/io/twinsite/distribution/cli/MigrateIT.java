@@ -10,7 +10,6 @@ import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.tools.api.ApiRequest;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,14 +38,18 @@ class MigrateIT {
                 """);
         SOURCE.runTwinsite("load", file.toString()).assertSuccess();
         writeKeys("1");
-        List.of("replaced", "deleted-at-target", "deleted-at-source").forEach(key -> SOURCE.putDocument("east", key, "1"));
+        List.of("replaced", "deleted-at-target", "deleted-at-source")
+                .forEach(key -> SOURCE.putDocument("east", key, "1"));
         TARGET.putDocument("west", "replaced", "\"live\"");
         TARGET.putDocument("east", "deleted-at-target", "2");
         TARGET.getClient("east").fetchBytes(ApiRequest.delete(ApiPaths.DOCUMENT, "deleted-at-target"));
         TARGET.getLink().cutLink();
 
         Path log = directory.resolve("migrate.log");
-        Process migration = createCommand().redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        Process migration = createCommand()
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
         try {
             TARGET.waitForDocument("east", "deleted-at-source", "1");
             SOURCE.getNode("east-1").kill();
@@ -62,7 +65,8 @@ class MigrateIT {
         TARGET.getLink().healLink();
         TARGET.startNodes("east-2");
 
-        CommandResult result = Commands.runCommand(createCommand("--until-safe")).assertSuccess();
+        CommandResult result =
+                Commands.runCommand(createCommand("--until-safe")).assertSuccess();
 
         assertThat(result.stdout().lines().toList().getLast())
                 .startsWith((KEY_COUNT + 1) + " copied, 0 skipped, 0 remaining")
@@ -75,6 +79,24 @@ class MigrateIT {
         assertThat(TARGET.runTwinsite("export", "--site=west").assertSuccess().stdout())
                 .doesNotContain("deleted-at")
                 .contains("\"fleet.trucks\"", "\"route\":7", "2099-01-01T00:00:00");
+    }
+
+    @Test
+    void loadsOnlyLinesWithNewerSourceTimestamps() throws IOException {
+        Path file = Files.writeString(directory.resolve("changes.jsonl"), """
+                {"key":"loaded","body":2,"source_timestamp":"1700000000000000002"}
+                {"key":"loaded","body":1,"source_timestamp":1700000000000000001}
+                {"key":"removed","deleted":true,"source_timestamp":"1700000000000000002"}
+                {"key":"removed","body":1,"source_timestamp":"1700000000000000001"}
+                {"key":"seconds","body":1,"source_timestamp":1700000000}
+                """);
+
+        CommandResult result =
+                TARGET.runTwinsite("load", file.toString(), "--json").assertExitCode(1);
+
+        assertThat(result.stdout())
+                .contains("\"loaded_count\":1", "\"deleted_count\":1", "\"skipped_count\":2", "line 5");
+        TARGET.waitForDocument("west", "loaded", "2");
     }
 
     private static ProcessBuilder createCommand(String... options) {
