@@ -21,6 +21,8 @@ We first blamed noise. It was a bias of one request per slot, because a paced sh
 
 ## Variants
 
+`experiments/pacing-variants` has their code.
+
 The write path of 09f19554 on an otherwise idle 32-core machine (AMD EPYC), uniform profile, 1.8 to 1.9 imports per write. Variants switched every
 10 s within a run. A third run lost 1,199 CPU-seconds to the host and is omitted. CPU time excludes the compilers, which took 7 to 25 µs. Write p99 rose to
 20–50 ms about every 35 s, with any variant.
@@ -60,7 +62,8 @@ in each of which the host withheld 44 to 148 CPU-seconds. The sync waited a fixe
 
 The goal was half of the packets and half of the syncs. **The syncs miss it.** 24 logs share one disk here, which holds 0.3.0 to 270–440 syncs/s per node. One sync per period
 is 238, or 0.48 per write, so half would need a period of about 5.5 ms, which the service level does not allow. The measured 330 mean that many periods had two. We suppose that rounds arrived after
-the 0.5 ms, since 48 shards wake together on 24 CPUs. The wait now adapts to the arrivals.
+the 0.5 ms, since 48 shards wake together on 24 CPUs. The wait now adapts to the arrivals, which can bring the ratio to 0.65 at best: at this rate a node
+leads or promptly follows four writes per period, so it syncs in 98% of the periods.
 
 ## What remains at 40,000 writes/s
 
@@ -78,7 +81,8 @@ Three alternating runs on the idle machine, after a saturated step. 2eb7f80e als
 The medians' ratio is 0.58, within the service level, and **the goal of half is missed**. A longer period does not fit into the 10 ms. Always pacing gave 0.25 packets, and
 the probe's own slot explains only 0.28, so a few percent of the time may be unpaced by mistake.
 
-Synchronous clients were compared with 0.3.0 only once, at a load average of 60 and 6 s after the load began: 32 per site got 20,800 against 22,200 writes/s.
+32 synchronous clients per site are [as fast as with 0.3.0](../docs/performance.md#clients-that-wait-for-each-response). 256 that lock or edit paths got 15% fewer operations for the same
+CPU time each. That build compiled later, which may explain it; it was not isolated.
 
 In a profile of the first aligned build, sockets, wake-ups and the WAL thread were a quarter of the time, and Raft's own code about 3%. Compression took 9 µs, twice its cost with warm caches, the index of the
 six copies 10, and the cleaner 7. Raft, the WAL and the peer transport allocated 400 bytes per write.

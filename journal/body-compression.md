@@ -23,7 +23,7 @@ real JSON: 73 npm `package.json` files of 1,185 bytes, after training on 72 othe
 | 8 KiB | 1 | 6 | 249 | 5.0 µs | 1.8 µs | 331 |
 | 32 KiB | 1 | 6 | 255 | 5.1 µs | 1.8 µs | 296 |
 
-Chosen: level 1 with a minimum match of 6. The stored form adds 10 bytes for the dictionary's ID and the length.
+Chosen: level 1 with a minimum match of 6, and later [smaller hash tables](data-path.md#step-5). The stored form adds 10 bytes for the dictionary's ID and the length.
 
 Wrong guess: that a larger dictionary is always better. It is for varied JSON, but regular documents do better with a
 small one. The trainer therefore builds one of 2 KiB and one of 16 KiB, and picks by held-out samples.

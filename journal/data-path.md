@@ -137,6 +137,69 @@ Two comparisons with 0.3.0 followed, each of three alternating runs on an idle m
 and used only 7.5 to 11 of its 12 CPUs. Two of those runs of 0.3.0 had deferred writes whose deadline could not be confirmed. On another host, d730d4f7 took
 [0.59](../docs/performance.md#uniform-profile), and used all 12. The target of a third is missed in both, and the scaled estimate above was too low. At 40,000 writes/s they took 0.58 and 0.56.
 
+## Step 5
+
+Shares of the CPU samples in percent, one run per column on a 32-core Xeon whose load average was 20 to 100. The unreleased build is eb27b587; the upserts had this step's
+first three changes. The prototype's column is its µs divided by the uniform profile's 58.7, so the two compare directly.
+
+| Stage | Uniform, saturated | Prototype | Uniform, 40,000/s | Upserts | Default | Default, 0.3.0 |
+|---|--:|--:|--:|--:|--:|--:|
+| [JIT compilers](compile-thresholds.md) | 12.4 | | 12.7 | 12.1 | 9.1 | 13.0 |
+| zstd compression | 10.5 | 7.3 | 7.9 | 17.6 | 9.8 | 8.5 |
+| Admission, lookups, decisions, locks | 10.0 | | 8.4 | 6.0 | 8.7 | 8.2 |
+| WAL thread | 7.8 | 1.4 | 8.0 | 6.4 | 4.8 | 4.4 |
+| Sockets and wake-ups | 7.2 | 2.7 | 16.1 | 9.6 | 6.9 | 7.0 |
+| Index updates | 7.1 | 2.4 | 5.1 | 7.0 | 5.1 | 6.9 |
+| Raft and proposals | 6.8 | | 7.3 | 8.1 | 16.6 | 18.3 |
+| Flush | 6.8 | | 2.3 | 5.6 | 4.1 | 3.5 |
+| Rest of apply, with the backlog | 7.4 | | 5.3 | 7.4 | 9.1 | 6.2 |
+| Gets | 5.0 | 0.7 | 3.9 | 0.8 | 3.9 | 2.6 |
+| Stream | 4.2 | | 3.8 | 6.3 | 8.0 | 6.5 |
+| KV frames | 4.2 | | 3.9 | 3.3 | 2.9 | 2.1 |
+| Cleaning | 3.4 | 3.4 | 4.6 | 3.4 | 3.1 | 1.3 |
+| Feed | 2.3 | None | 2.3 | 0.1 | 3.1 | 4.6 |
+| Other | 5.0 | | 8.4 | 6.2 | 4.6 | 6.9 |
+| **All, µs** | **58.7** | **16 to 18** | **132.8** | **33.9** | **64.6** | **86.0** |
+
+The totals are from runs at different loads of the machine, and do not compare with each other.
+
+The machine was too busy for alternating runs. Instead one site ran the change and the other its parent, under one load, so both had the same noise. The sites differ by
+about 2% without a change. The first three rows together saved 2 to 3% on the default profile at 50,000 writes/s, which is hardly outside that.
+
+| Change | Gain |
+|---|---|
+| zstd's hash tables have 4,096 entries | 6% of compression in batches of 32, and 18% in batches of 4 after the cache was emptied. Real JSON grows by up to 1%. In the cluster, 6.9 to 6.1 points |
+| A shard's partitions share the state of an index update, and the objects on the way to a slot are loaded first | 4.3 to 3.5 points |
+| They share the views of an entry too; a log knows where its last term starts | None that the run could show |
+| The cleaner reads only the uncached parts of its sources. It had read each log file again, because the unused end is never cached | The 0.7 to 1.5 points of those reads; not measured afterwards |
+| A get's header no longer makes every request allocate one | 190 bytes per write in the profile before; not measured afterwards |
+
+| Attempt | Result |
+|---|---|
+| Less inlining, and later compilation | [Each slows either an old or a young node](compile-thresholds.md) |
+| Logged records count a quarter toward a flush, unless the last is 2.5 s old | Would save an estimated 3% at saturation only. Three cases of `FullDiskTest` failed, because the same count paces a nearly full node. Dropped |
+| Both followers get the write of a client that has the shard to itself | 815 against 832 µs for its consecutive writes, and 776 with 0.3.0. Dropped. Writing through the page cache explains 9 µs of the rest |
+
+### The default profile
+
+It gained nothing from steps 1 to 4, for three reasons.
+
+- With 1,024 partitions, a partition gets a write every 10 ms even at saturation, so most entries hold one. Work by the batch saves nothing then, and each entry visits a few
+  dozen objects of its partition that have left the cache. Raft and the stream take a quarter of the time, against a ninth with 64 partitions, and their code has hardly changed.
+- The importer coalesces the changes of hot keys, to 0.5 imports per write, and the imports had gained most.
+- 0.3.0 kept hot documents in a write-back cache, so it stored and cleaned few of them. The log stores every version.
+
+With 0.3.0 at one site and this step at the other, at 58,000 writes/s, the sites took 125 and 117 µs, or 112 and 101 without the compilers. One run.
+A node of a 2 x 48 cluster has 64 replicas, as in the uniform profile. Only small clusters have this cost, and only [one log for several partitions](hot-path.md#where-the-time-goes-below-saturation)
+would remove it.
+
+### What stands in the way of the targets
+
+A third of 0.3.0's CPU time needs 44% less than now, and half for upserts 17% less. The largest stage of our own is a tenth, and without the compilers and zstd the rest would
+have to fall to less than half. Two approaches have failed to do that: removing objects and copies (steps 1 to 4), and changing where the remaining objects and the compiled code
+lie (this step). The time is cache misses spread over all stages: no method of ours has 5%, and the largest, the prefetch of index slots, waits 175 ns per key. The prototype has few such
+misses because it has one log and one table per shard, where the product has a Raft group, an index, a feed, a backlog and a stream for each partition.
+
 ## Decisions
 
 **A small write is no `Request`.** Letting `Update.Put` borrow a range of the batch would have kept one path. But six places keep a request: the admission queue, the load queue, the large-write queue, two guards and a lock's queue. One missed copy would store another client's bytes. `SmallWrite` is a separate type, so nothing can queue it. It executes only if it succeeds at once, through the same methods for the condition, the timestamp and the CAS, and otherwise becomes a request. `SmallWriteTest` requires identical log entries from both forms.
@@ -158,9 +221,9 @@ numbers, and belongs to one connection, which it need not store again.
 
 ## What remains
 
-- The scaled 38 µs are still over twice the prototype's. Only compression and cleaning are near it.
+- Only compression and cleaning are near the prototype.
 - Every flush stores the backlog that is in flight, about 150 ms of writes on three replicas. That causes most of the backlog's bytes, and RocksDB takes two thirds of the
-  flush's time. Logged records count in full toward a flush, although they occupy no memory; rarer flushes would divide this cost.
+  flush's time. Logged records count in full toward a flush, although they occupy no memory; rarer flushes would divide this cost, but need a count of their own.
 - A request allocates its `Key` and, with a CAS, its `Condition`: about 220 bytes per write. The lock table and the overlay take a `Key`.
 - An index change takes about 320 ns against the prototype's 120. Its slot is found through two objects, lies on small pages, and is journaled.
 - Deletes and writes that wait or fail are objects. Once one request waits for admission, the small writes behind it become objects too.
