@@ -2,11 +2,9 @@ package io.twinsite.server.peer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.twinsite.model.ShardId;
@@ -17,6 +15,7 @@ import io.twinsite.shard.peer.FrameKind;
 import io.twinsite.shard.peer.NodeId;
 import io.twinsite.shard.peer.ShardTransport;
 import java.net.InetSocketAddress;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -47,6 +46,7 @@ public final class PeerChannel {
     private final PeerIdentity identity;
     private final ClusterMembers members;
     private final PeerListener listener;
+    private final LinkProbe linkProbe;
     private final RefusalLog refusalLog = new RefusalLog();
     private final Set<Endpoint> dialedEndpoints = new HashSet<>();
     private final Map<NodeId, Address> dialedAddresses = new HashMap<>();
@@ -73,6 +73,7 @@ public final class PeerChannel {
         this.identity = identity;
         this.members = members;
         this.listener = listener;
+        this.linkProbe = new LinkProbe(eventLoop, this::isOtherSiteConnected);
     }
 
     /** May be called from any thread. */
@@ -226,19 +227,31 @@ public final class PeerChannel {
             dialedEndpoints.remove(endpoint);
             return;
         }
-        ChannelFuture connect = new Bootstrap()
-                .group(eventLoop)
-                .channel(Sockets.getChannelType())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(new ChannelInboundHandlerAdapter())
-                .connect(address);
+        ChannelFuture connect = Sockets.connectSocket(eventLoop, address, CONNECT_TIMEOUT_MILLIS);
+        boolean isCrossSite = endpoint.node().site() != identity.self().site();
+        if (isCrossSite) {
+            linkProbe.watchDial(address, connect);
+        }
         connect.addListener(_ -> {
             if (connect.isSuccess()) {
                 startOutboundConnection(endpoint, address, connect.channel());
-            } else {
-                eventLoop.execute(() -> dialedEndpoints.remove(endpoint));
+                return;
             }
+            // Only these failures follow a wait, so repeating the dial at once cannot spin.
+            boolean hasWaited = connect.cause() instanceof ConnectTimeoutException
+                    || connect.cause() instanceof ClosedChannelException;
+            eventLoop.execute(() -> {
+                dialedEndpoints.remove(endpoint);
+                if (isCrossSite && hasWaited && !eventLoop.isShuttingDown()) {
+                    connectEndpoint(endpoint);
+                }
+            });
         });
+    }
+
+    private boolean isOtherSiteConnected() {
+        return connections.keySet().stream()
+                .anyMatch(endpoint -> endpoint.node().site() != identity.self().site());
     }
 
     private void startOutboundConnection(Endpoint endpoint, InetSocketAddress address, Channel channel) {
