@@ -11,10 +11,12 @@ import tempfile
 import time
 from argparse import ArgumentDefaultsHelpFormatter, ArgumentParser, Namespace
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from multiprocessing import Process
 from pathlib import Path
 
+from cold_data import EVICTION_INTERVAL_SECONDS, evict_segments
 from local_steps import control_profiler, find_pids
 from node_sampler import measure_directory_bytes, read_fields
 from write_costs import DEFAULT_LAUNCHER, parse_path
@@ -23,15 +25,19 @@ CHECKOUT = DEFAULT_LAUNCHER.parents[1]
 GENERATOR_SOURCE = CHECKOUT / "benchmarks/comparisons/src/main/java/io/twinsite/benchmarks/LoadFileGenerator.java"
 WARMUP_PREFIX, MEASURED_PREFIX = "warmup:", "shipment:"
 CHANGED_SHARE = 0.01
-HEADER = "job          documents seconds client_us nodes_us sum_us documents/CPU-s nodes_read_MB output_MB"
+SAMPLE_INTERVAL_SECONDS = 0.1
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+HEADER = """CPU microseconds per document; in parentheses, the part of the JIT compilers, which a longer job amortizes
+job          documents seconds client        nodes            sum documents/CPU-s nodes_read_MB output_MB"""
 
 
 def parse_options() -> Namespace:
     parser = ArgumentParser(prog="bulk-costs.sh", description=__doc__, formatter_class=ArgumentDefaultsHelpFormatter)
     parser.add_argument("--launcher", type=parse_path, default=DEFAULT_LAUNCHER, help="bin/twinsite to measure")
-    parser.add_argument("--documents", type=int, default=1_000_000, help="to load and restore")
-    parser.add_argument("--warmup-documents", type=int, default=400_000, help="to load and restore before those")
+    parser.add_argument("--documents", type=int, default=2_500_000, help="to load and restore")
+    parser.add_argument("--warmup-documents", type=int, default=500_000, help="to load and restore before those")
     parser.add_argument("--body-bytes", type=int, default=1000, help="of each document")
+    parser.add_argument("--cold", action="store_true", help="only read, and evict each page 1 to 2 s after its use")
     parser.add_argument("--partitions", type=int, default=64, help="partition count")
     parser.add_argument("--base-port", type=int, default=12_000, help="of `twinsite up`")
     parser.add_argument("--directory", type=parse_path, help="parent of the temporary directory")
@@ -54,15 +60,35 @@ def generate_documents(options: Namespace, file: Path, document_count: int, key_
     return file
 
 
+class CompilerTime:
+    """Sums the CPU time of JIT compiler threads, which may end between two samples."""
+
+    def __init__(self) -> None:
+        self.ticks_by_thread: dict[Path, int] = {}
+
+    def take_sample(self, pids: Iterable[int]) -> None:
+        for pid in pids:
+            with suppress(FileNotFoundError, ProcessLookupError):
+                for thread in Path(f"/proc/{pid}/task").iterdir():
+                    if "CompilerThre" in (thread / "comm").read_text():
+                        self.ticks_by_thread[thread] = read_ticks(thread)
+
+    def get_seconds(self) -> float:
+        return sum(self.ticks_by_thread.values()) / TICKS_PER_SECOND
+
+
 class MeasuredCluster:
     def __init__(self, options: Namespace, directory: Path) -> None:
         self.options = options
         self.directory = directory
 
-    def run_command(self, *arguments: object, java_options: str = "") -> str:
+    def start_command(self, *arguments: object, java_options: str = "") -> subprocess.Popen[str]:
         command = ["taskset", "--cpu-list", self.options.client_cpus, self.options.launcher, *map(str, arguments)]
         environment = os.environ | {"TWINSITE_DIRECTORY": str(self.directory), "TWINSITE_JAVA_OPTIONS": java_options}
-        return subprocess.check_output(command, env=environment, text=True)
+        return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True)
+
+    def run_command(self, *arguments: object) -> str:
+        return finish_command(self.start_command(*arguments))
 
     def wait_until_drained(self) -> None:
         while any(s["replication"]["backlog_count"] for s in json.loads(self.run_command("status", "--json"))["sites"]):
@@ -76,21 +102,53 @@ class MeasuredCluster:
         control_profiler(options, pids, "start", name)
         start_counters = read_node_counters(list(pids.values()))
         start_client_seconds, start_time = read_child_seconds(), time.monotonic()
-        self.run_command(*arguments, java_options=f"{profile}-client.collapsed" if options.async_profiler else "")
+        client_compilers, node_compilers = CompilerTime(), CompilerTime()
+        node_compilers.take_sample(pids.values())
+        start_compiler_seconds = node_compilers.get_seconds()
+        client = self.start_command(
+            *arguments, java_options=f"{profile}-client.collapsed" if options.async_profiler else ""
+        )
+        while client.poll() is None:
+            client_compilers.take_sample([client.pid])
+            node_compilers.take_sample(pids.values())
+            time.sleep(SAMPLE_INTERVAL_SECONDS)
+        finish_command(client)
         client_seconds, seconds = read_child_seconds() - start_client_seconds, time.monotonic() - start_time
         if name in ("load", "restore"):
             self.wait_until_drained()
         counters = read_node_counters(list(pids.values())) - start_counters
+        node_compilers.take_sample(pids.values())
         control_profiler(options, pids, "stop", name)
-        node_seconds = counters["ticks"] / os.sysconf("SC_CLK_TCK")
-        client_micros, node_micros = (1e6 * value / document_count for value in (client_seconds, node_seconds))
+        node_seconds = counters["ticks"] / TICKS_PER_SECOND
+        client_micros, node_micros, client_jit_micros, node_jit_micros = (
+            1e6 * value / document_count
+            for value in (
+                client_seconds,
+                node_seconds,
+                client_compilers.get_seconds(),
+                node_compilers.get_seconds() - start_compiler_seconds,
+            )
+        )
         line = (
-            f"{name:12} {document_count:9} {seconds:7.1f} {client_micros:9.1f} {node_micros:8.1f}"
-            f" {client_micros + node_micros:6.1f} {1e6 / (client_micros + node_micros):15.0f}"
+            f"{name:12} {document_count:9} {seconds:7.1f} {client_micros:6.1f} ({client_jit_micros:4.1f})"
+            f" {node_micros:6.1f} ({node_jit_micros:4.1f}) {client_micros + node_micros:6.1f}"
+            f" {1e6 / (client_micros + node_micros):15.0f}"
             f" {counters['read_bytes'] / 1e6:13.0f} {measure_directory_bytes(output) / 1e6 if output else 0:9.0f}"
         )
         print(line, file=sys.stderr)
         return line
+
+
+def finish_command(process: subprocess.Popen[str]) -> str:
+    output, _ = process.communicate()
+    if process.returncode:
+        raise subprocess.CalledProcessError(process.returncode, process.args, output)
+    return output
+
+
+def read_ticks(task_directory: Path) -> int:
+    fields = (task_directory / "stat").read_text().rpartition(") ")[2].split()
+    return int(fields[11]) + int(fields[12])
 
 
 def read_child_seconds() -> float:
@@ -101,9 +159,8 @@ def read_child_seconds() -> float:
 def read_node_counters(pids: list[int]) -> Counter[str]:
     counters: Counter[str] = Counter()
     for pid in pids:
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
         read_bytes = read_fields(Path(f"/proc/{pid}/io"))["read_bytes"]
-        counters.update(ticks=int(fields[11]) + int(fields[12]), read_bytes=read_bytes)
+        counters.update(ticks=read_ticks(Path(f"/proc/{pid}")), read_bytes=read_bytes)
     return counters
 
 
@@ -123,11 +180,26 @@ def start_cluster(options: Namespace, directory: Path) -> Iterator[MeasuredClust
         shutil.rmtree(directory)
 
 
+@contextmanager
+def evict_pages(cluster: MeasuredCluster) -> Iterator[None]:
+    processes = [Process(target=evict_segments, args=(pid,)) for pid in find_pids(cluster.directory).values()]
+    for process in processes:
+        process.start()
+    try:
+        time.sleep(5 * EVICTION_INTERVAL_SECONDS)
+        yield
+    finally:
+        for process in processes:
+            process.kill()
+
+
 def measure_load(cluster: MeasuredCluster, directory: Path) -> str:
     options, file = cluster.options, directory / "documents.jsonl"
     cluster.run_command("load", generate_documents(options, file, options.warmup_documents, WARMUP_PREFIX))
     generate_documents(options, file, options.documents, MEASURED_PREFIX)
-    cluster.wait_until_drained()
+    cluster.run_command("verify")
+    cluster.run_command("backup", "create", directory / "warmup")
+    shutil.rmtree(directory / "warmup")
     line = cluster.measure_job("load", options.documents, "load", file)
     file.unlink()
     return line
@@ -137,10 +209,7 @@ def measure_reads(cluster: MeasuredCluster, directory: Path) -> Iterator[str]:
     options = cluster.options
     document_count = options.warmup_documents + options.documents
     backups, exports = directory / "backups", directory / "exports"
-    cluster.run_command("verify")
     yield cluster.measure_job("verify", document_count, "verify")
-    cluster.run_command("backup", "create", backups)
-    shutil.rmtree(backups)
     yield cluster.measure_job("backup", document_count, "backup", "create", backups, output=backups)
     exports.mkdir()
     yield cluster.measure_job("export", document_count, "export", "--output", exports / "all.jsonl", output=exports)
@@ -175,7 +244,11 @@ def measure_jobs(options: Namespace) -> list[str]:
     with tempfile.TemporaryDirectory(prefix="twinsite-bulk-", dir=options.directory) as name:
         directory = Path(name)
         with start_cluster(options, directory / "source") as cluster:
-            lines = [measure_load(cluster, directory), *measure_reads(cluster, directory)]
+            lines = [measure_load(cluster, directory)]
+            if options.cold:
+                with evict_pages(cluster):
+                    return list(measure_reads(cluster, directory))
+            lines += measure_reads(cluster, directory)
         with start_cluster(options, directory / "target") as cluster:
             return [*lines, measure_restore(cluster, directory)]
 
