@@ -74,6 +74,11 @@ public final class ApiClient implements AutoCloseable {
         return new ApiClient(endpoints, cluster.username(), cluster.password(), cluster.caFile());
     }
 
+    /** Makes the next request try the first node again. */
+    public void preferFirstEndpoint() {
+        endpointIndex = 0;
+    }
+
     /** Returns the response whatever its status code. */
     public HttpResponse<byte[]> sendRequest(ApiRequest request) {
         return sendWithFailover(request, BodyHandlers.ofByteArray());

@@ -20,37 +20,47 @@ import io.twinsite.tools.api.CollectionClient;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches pages over HTTP, preferably from each partition's leader, and retries while a partition is unavailable. */
 public final class SitePages implements PageSource, AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
 
+    /** Any node serves any page, but one that does not lead the partition forwards it. */
+    private static final Duration LEADER_REFRESH_INTERVAL = Duration.ofSeconds(30);
+
     private final ClusterFile cluster;
     private final String site;
     private final Duration retryTimeout;
-    private final Map<Integer, String> leadersByPartition = new HashMap<>();
+    private final Map<Integer, String> leadersByPartition = new ConcurrentHashMap<>();
+    private final Duration refreshInterval;
+    private final int partitionCount;
+    private final AtomicLong refreshNanos = new AtomicLong(System.nanoTime());
     private final Map<String, ApiClient> clientsByLeader = new ConcurrentHashMap<>();
 
     /** Whether the site runs release 0.3.0. */
     private volatile boolean isReleasedSite;
 
     public SitePages(ClusterFile cluster, String site, Duration retryTimeout) {
+        this(cluster, site, retryTimeout, LEADER_REFRESH_INTERVAL);
+    }
+
+    SitePages(ClusterFile cluster, String site, Duration retryTimeout, Duration refreshInterval) {
+        this.refreshInterval = refreshInterval;
         this.cluster = cluster;
         this.site = site;
         this.retryTimeout = retryTimeout;
         try (var client = ApiClient.forSite(cluster, site)) {
-            client.fetchJson(ApiRequest.get(ApiPaths.PARTITIONS).setParameter("scope", "site"), PartitionList.class)
-                    .partitions()
-                    .forEach(summary ->
-                            leadersByPartition.put(summary.partition(), requireNonNullElse(summary.leader(), "")));
+            fetchLeaders(client);
         }
+        this.partitionCount = leadersByPartition.size();
         // A scan of no partitions would pass for an empty site.
         if (leadersByPartition.isEmpty()) {
             throw new ToolException("the site did not report its partitions; run the command again: site=" + site);
@@ -59,7 +69,7 @@ public final class SitePages implements PageSource, AutoCloseable {
 
     @Override
     public int getPartitionCount() {
-        return leadersByPartition.size();
+        return partitionCount;
     }
 
     @Override
@@ -122,12 +132,10 @@ public final class SitePages implements PageSource, AutoCloseable {
     }
 
     private Optional<byte[]> fetchUnlessExpired(int partition, ApiRequest request) {
-        ApiClient client =
-                clientsByLeader.computeIfAbsent(leadersByPartition.getOrDefault(partition, ""), this::createClient);
         long startNanos = System.nanoTime();
         while (true) {
             try {
-                return Optional.of(client.fetchBytes(request));
+                return Optional.of(selectClient(partition).fetchBytes(request));
             } catch (ToolException e) {
                 ProblemCode code = e instanceof ApiException problem ? problem.getCode() : ProblemCode.UNAVAILABLE;
                 if (code == ProblemCode.CURSOR_EXPIRED) {
@@ -143,11 +151,39 @@ public final class SitePages implements PageSource, AutoCloseable {
         }
     }
 
+    private ApiClient selectClient(int partition) {
+        long lastNanos = refreshNanos.get();
+        if (System.nanoTime() - lastNanos >= refreshInterval.toNanos()
+                && refreshNanos.compareAndSet(lastNanos, System.nanoTime())) {
+            try {
+                fetchLeaders(getLeaderClient(partition));
+                // A client stays with the node to which it has failed over.
+                clientsByLeader.values().forEach(ApiClient::preferFirstEndpoint);
+            } catch (ToolException _) {
+                // The known leaders still serve or forward.
+            }
+        }
+        return getLeaderClient(partition);
+    }
+
+    private void fetchLeaders(ApiClient client) {
+        client.fetchJson(ApiRequest.get(ApiPaths.PARTITIONS).setParameter("scope", "site"), PartitionList.class)
+                .partitions()
+                .forEach(summary ->
+                        leadersByPartition.put(summary.partition(), requireNonNullElse(summary.leader(), "")));
+    }
+
+    private ApiClient getLeaderClient(int partition) {
+        return clientsByLeader.computeIfAbsent(leadersByPartition.getOrDefault(partition, ""), this::createClient);
+    }
+
+    // The nodes after the leader follow it, so that failed nodes' partitions do not all move to the file's first.
     private ApiClient createClient(String leader) {
-        List<URI> endpoints = cluster.getSite(site).nodes().stream()
-                .sorted(Comparator.comparing(node -> !node.name().toString().equals(leader)))
-                .map(ClusterFile.NodeEntry::httpUrl)
-                .toList();
+        var nodes = new ArrayList<>(cluster.getSite(site).nodes());
+        int leaderIndex =
+                nodes.stream().map(node -> node.name().toString()).toList().indexOf(leader);
+        Collections.rotate(nodes, -Math.max(0, leaderIndex));
+        List<URI> endpoints = nodes.stream().map(ClusterFile.NodeEntry::httpUrl).toList();
         return new ApiClient(endpoints, cluster.username(), cluster.password(), cluster.caFile());
     }
 }
