@@ -5,6 +5,8 @@
 A delete of 50,000 documents reached both sites in seconds. Restoring a site from old disks did not help, because the merge
 deleted them again. Only a new write beats a tombstone, so a backup must yield documents, not data directories.
 
+[Bulk commands on stored records](bulk-records.md) later replaced the pages, the files and the proof below.
+
 ## Reading
 
 Only the last option was built.

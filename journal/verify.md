@@ -5,6 +5,8 @@
 `verify` must compare six copies of every document, name the keys that differ, and send little across the link. Under
 writes, replicas always differ in the keys that are in flight, so equal digests cannot be the only way to pass.
 
+A [pass in file order](bulk-records.md#verify) now precedes this comparison, and leaves it only the ranges that differ.
+
 ## Options
 
 Only the last was built; the others were rejected by estimate.

@@ -30,7 +30,7 @@ final class DocumentFileWriter implements Closeable {
 
     private static final int COMPRESSION_LEVEL = 1;
 
-    /** With compressed bodies, this level takes a third of the time for 4% more bytes. */
+    /** With compressed bodies, this level takes a third of the time for 3% more bytes. */
     private static final int FAST_COMPRESSION_LEVEL = -5;
 
     private static final int BUFFER_BYTES = 128 << 10;

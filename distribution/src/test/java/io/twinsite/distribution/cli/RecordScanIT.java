@@ -10,6 +10,7 @@ import io.twinsite.model.KeyPrefix;
 import io.twinsite.model.Site;
 import io.twinsite.protocol.config.Role;
 import io.twinsite.protocol.http.ApiPaths;
+import io.twinsite.protocol.http.SiteStatus;
 import io.twinsite.protocol.scan.KnownVersions;
 import io.twinsite.protocol.scan.PartitionPage;
 import io.twinsite.protocol.scan.RecordPage;
@@ -28,6 +29,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -245,7 +247,13 @@ class RecordScanIT {
     }
 
     private static long countDocuments() {
-        return CLUSTER.getStatus().sites().getFirst().documentCount();
+        // The count is a lower bound while a leadership moves.
+        var site = new AtomicReference<SiteStatus>();
+        Conditions.waitUntil("every partition serves", () -> {
+            site.set(CLUSTER.getStatus().sites().getFirst());
+            return site.get().servingPartitionCount() == site.get().partitionCount();
+        });
+        return site.get().documentCount();
     }
 
     private static SitePages connectToSite() {
