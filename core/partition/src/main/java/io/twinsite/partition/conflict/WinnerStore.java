@@ -14,6 +14,7 @@ import io.twinsite.storage.PendingLoads;
 import io.twinsite.storage.TableRecord;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -31,6 +32,7 @@ public final class WinnerStore {
     private static final int LARGE_CONTENT_BYTES = 16 << 10;
     private static final int MAX_CACHED_SMALL_COPIES = 128;
     private static final int MAX_CACHED_LARGE_COPIES = 1024;
+    private static final int MAX_CACHED_INLINE_WINNERS = 8;
 
     private final LeaderState state;
     private final ResourceLimits resourceLimits;
@@ -38,6 +40,11 @@ public final class WinnerStore {
     // Separate caches keep the many small winners from evicting those that are expensive to copy again.
     private final SequencedMap<Key, Copy> smallCopies = new LinkedHashMap<>();
     private final SequencedMap<Key, Copy> largeCopies = new LinkedHashMap<>();
+
+    // Reading a small winner's document also decodes its local attributes, which may be large.
+    private final SequencedMap<Key, InlineWinner> inlineWinners = new LinkedHashMap<>();
+
+    private record InlineWinner(Version version, WinnerContent content) {}
 
     private record Copy(Version version, long winnerId, long referenceCount, boolean isLarge) {}
 
@@ -60,8 +67,14 @@ public final class WinnerStore {
         if (!resourceLimits.hasWinnerCapacity()) {
             return false;
         }
+        if (findInlineWinner(key, current.version()) != null) {
+            return true;
+        }
         try {
-            var _ = state.getContext().getStorage().readResident(() -> state.getContent(key));
+            Content content = state.getContext().getStorage().readResident(() -> state.getContent(key));
+            if (current.changeSequence() != 0) {
+                cacheIfInline(key, current.version(), WinnerContent.of(content));
+            }
             return true;
         } catch (NotResidentException | DamagedDocumentException _) {
             return false;
@@ -110,7 +123,8 @@ public final class WinnerStore {
             cacheCopy(key, new Copy(version, copy.winnerId(), copy.referenceCount() + 1, copy.isLarge()));
             return new Reference(SHARED_CONTENT, copy.winnerId());
         }
-        WinnerContent winner = winnerReader.get();
+        WinnerContent winner = Objects.requireNonNullElseGet(findInlineWinner(key, version), winnerReader);
+        cacheIfInline(key, version, winner);
         if (winner.content().getSizeBytes() < MIN_SHARED_CONTENT_BYTES) {
             state.chargeCopiedContent(winner.content().getSizeBytes());
             return new Reference(winner, ConflictReferences.NO_WINNER_ID);
@@ -198,6 +212,21 @@ public final class WinnerStore {
     private void putCount(long winnerId, long referenceCount) {
         state.putRecord(
                 Table.CONFLICT_WINNERS, WinnerRows.encodeCountKey(winnerId), WinnerRows.encodeCount(referenceCount));
+    }
+
+    private @Nullable WinnerContent findInlineWinner(Key key, Version version) {
+        InlineWinner winner = inlineWinners.get(key);
+        return winner != null && winner.version().equals(version) ? winner.content() : null;
+    }
+
+    private void cacheIfInline(Key key, Version version, WinnerContent winner) {
+        if (winner.state() == WinnerContent.State.PRESENT
+                && winner.content().getSizeBytes() < MIN_SHARED_CONTENT_BYTES) {
+            inlineWinners.putLast(key, new InlineWinner(version, winner));
+            if (inlineWinners.size() > MAX_CACHED_INLINE_WINNERS) {
+                inlineWinners.pollFirstEntry();
+            }
+        }
     }
 
     private @Nullable Copy findCopy(Key key, Version version) {
