@@ -193,6 +193,15 @@ With 0.3.0 at one site and this step at the other, at 58,000 writes/s, the sites
 A node of a 2 x 48 cluster has 64 replicas, as in the uniform profile. Only small clusters have this cost, and only [one log for several partitions](hot-path.md#where-the-time-goes-below-saturation)
 would remove it.
 
+### At the customer's rate on separate machines
+
+On 2 x 3 machines with 25 million cold documents per node, TLS and Zipf keys at 37,500 writes/s, the shards of 7afbe678 allocated 7.7 KB per write on average. Two nodes' samples
+show 3.2 to 3.4 KB before the first fault, 3.5 to 5 later, and 21 to 39 while a peer was catching up, which more than doubles the mean. The same load on one machine with
+cached documents allocated 1.9 KB in the shards, of which no call site has over 7%. TLS is 140 bytes of that. The other 1.4 KB, presumably of cold reads, was not profiled.
+
+A shard ran seven turns per round there, because every socket read and every sync ends with one. A node synced twice per period. Presumably the other nodes' rounds cross that
+network later than the 1.6 ms for which a sync may wait; their arrivals were not recorded.
+
 ### What stands in the way of the targets
 
 A third of 0.3.0's CPU time needs 44% less than now, and half for upserts 17% less. The largest stage of our own is a tenth, and without the compilers and zstd the rest would
