@@ -67,7 +67,11 @@ final class CopiedOffsets {
         var offsets = new TreeMap<Integer, Offset>();
         partitions.forEach((partition, state) -> offsets.put(partition, Offset.fromStreamOffset(state.copiedOffset)));
         return new MigrationCheckpoint(
-                MigrationCheckpoint.FORMAT_VERSION, sourceBucket, offsets, List.copyOf(rolledBackPartitions));
+                MigrationCheckpoint.FORMAT_VERSION,
+                sourceBucket,
+                offsets,
+                List.copyOf(rolledBackPartitions),
+                List.of());
     }
 
     private synchronized void markCopied(PartitionState state, PendingChange change) {

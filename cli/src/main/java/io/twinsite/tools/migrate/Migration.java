@@ -19,6 +19,7 @@ import io.twinsite.tools.migrate.MigrationStatus.State;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class Migration implements AutoCloseable {
     private static final int WINDOW_BYTES_PER_SOURCE_NODE = 4 << 20;
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
     /** The client closes a connection that is silent for twice this time. */
     private static final int NOOP_INTERVAL_SECONDS = 20;
@@ -38,6 +40,7 @@ public final class Migration implements AutoCloseable {
     private final EventLoopGroup eventLoops = KvClient.createEventLoops(1);
     private final KvClient target;
     private final ApiClient api;
+    private final TargetHistory targetHistory;
     private final ChangeCopier copier;
     private final Client source;
     private @Nullable SourceEnd oldestEnd;
@@ -50,11 +53,13 @@ public final class Migration implements AutoCloseable {
 
     public Migration(ClusterFile cluster, MigrationSettings settings) {
         this.settings = settings;
-        offsets = new CopiedOffsets(MigrationCheckpoint.readFile(
-                settings.checkpointFile(), settings.source().bucket()));
-        offsets.createCheckpoint().writeFile(settings.checkpointFile());
+        var checkpoint = MigrationCheckpoint.readFile(
+                settings.checkpointFile(), settings.source().bucket());
+        checkpoint.writeFile(settings.checkpointFile());
+        offsets = new CopiedOffsets(checkpoint);
         target = KvClient.connect(eventLoops.next(), cluster, settings.site());
         api = ApiClient.forSite(cluster, settings.site());
+        targetHistory = new TargetHistory(api, checkpoint.targetCursors(), settings.checkpointFile());
         source = createClient(settings.source());
         copier = new ChangeCopier(
                 source.sessionState(), target, new CollectionClient(api), offsets, settings.overridesPurges());
@@ -86,10 +91,15 @@ public final class Migration implements AutoCloseable {
         SourceEnd end = fetchSourceEnd();
         Long remainingCount = end == null ? null : recordSourceEnd(end);
         MigrationCheckpoint checkpoint = offsets.createCheckpoint();
-        checkpoint.writeFile(settings.checkpointFile());
+        List<String> cursors = targetHistory.tryAdvanceCursors();
+        if (cursors != null) {
+            checkpoint.withTargetCursors(cursors).writeFile(settings.checkpointFile());
+        }
         copier.requireNoFailure();
         return new MigrationStatus(
-                end == null ? State.SOURCE_UNREACHABLE : judgeState(checkpoint),
+                end == null
+                        ? State.SOURCE_UNREACHABLE
+                        : cursors == null ? State.TARGET_UNREACHABLE : judgeState(checkpoint),
                 copier.getCopiedCount(),
                 copier.getSkippedCount(),
                 remainingCount,
@@ -101,7 +111,8 @@ public final class Migration implements AutoCloseable {
     public void close() {
         copier.stopCopying(new ToolException("the migration is closed"));
         target.close();
-        source.close();
+        // After a failed login, the client waits for connections that never open.
+        source.disconnect().timeout(CLOSE_TIMEOUT).onErrorComplete().block();
         api.close();
         KvClient.shutDownEventLoops(eventLoops);
     }

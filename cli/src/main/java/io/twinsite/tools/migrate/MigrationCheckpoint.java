@@ -19,9 +19,14 @@ import java.util.Objects;
  * The state from which a migration resumes. Every change up to {@code offsets} is committed at the target.
  *
  * @param offsets by source partition; the others start at their beginning
+ * @param targetCursors positions in the target's change feed that follow those commits
  */
 record MigrationCheckpoint(
-        int formatVersion, String sourceBucket, Map<Integer, Offset> offsets, List<Integer> rolledBackPartitions) {
+        int formatVersion,
+        String sourceBucket,
+        Map<Integer, Offset> offsets,
+        List<Integer> rolledBackPartitions,
+        List<String> targetCursors) {
     static final int FORMAT_VERSION = 1;
 
     record Offset(@DecimalString long uuid, long sequence, long snapshotStart, long snapshotEnd, long manifestId) {
@@ -42,7 +47,7 @@ record MigrationCheckpoint(
     /** Returns an empty checkpoint if there is no file. Throws for any other content, so that the file is not overwritten. */
     static MigrationCheckpoint readFile(Path file, String sourceBucket) {
         if (!Files.exists(file)) {
-            return new MigrationCheckpoint(FORMAT_VERSION, sourceBucket, Map.of(), List.of());
+            return new MigrationCheckpoint(FORMAT_VERSION, sourceBucket, Map.of(), List.of(), List.of());
         }
         String message = "not a migration's checkpoint for source_bucket=%s; delete it to start again: file=%s"
                 .formatted(sourceBucket, file);
@@ -57,6 +62,10 @@ record MigrationCheckpoint(
         } catch (UncheckedIOException e) {
             throw new ToolException(message, e);
         }
+    }
+
+    MigrationCheckpoint withTargetCursors(List<String> cursors) {
+        return new MigrationCheckpoint(formatVersion, sourceBucket, offsets, rolledBackPartitions, cursors);
     }
 
     void writeFile(Path file) {
@@ -75,6 +84,7 @@ record MigrationCheckpoint(
                         .allMatch(offset -> offset != null
                                 && offset.snapshotStart() <= offset.sequence()
                                 && offset.sequence() <= offset.snapshotEnd())
+                && targetCursors != null
                 && rolledBackPartitions != null
                 && rolledBackPartitions.stream().allMatch(Objects::nonNull);
     }

@@ -20,6 +20,7 @@ public record MigrationStatus(
     /** What the switch waits for. */
     public enum State {
         SOURCE_UNREACHABLE("the source does not answer for every partition"),
+        TARGET_UNREACHABLE("the target does not answer for every partition"),
         COPYING("copying"),
         FOLLOWING("following; stop the source's writers to switch"),
         ROLLED_BACK("the source rolled back, so the target may hold documents that it lacks; see --accept-rollbacks"),

@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CopiedOffsetsTest {
     private static final String BUCKET = "shipments";
 
-    private final CopiedOffsets offsets =
-            new CopiedOffsets(new MigrationCheckpoint(MigrationCheckpoint.FORMAT_VERSION, BUCKET, Map.of(), List.of()));
+    private final CopiedOffsets offsets = new CopiedOffsets(
+            new MigrationCheckpoint(MigrationCheckpoint.FORMAT_VERSION, BUCKET, Map.of(), List.of(), List.of()));
 
     @TempDir
     Path directory;
@@ -52,7 +52,7 @@ class CopiedOffsetsTest {
                 "",
                 "null",
                 "{\"username\":\"admin\"}",
-                "{\"format_version\":1,\"source_bucket\":\"orders\",\"offsets\":{},\"rolled_back_partitions\":[]}"
+                "{\"format_version\":1,\"source_bucket\":\"orders\",\"offsets\":{},\"rolled_back_partitions\":[],\"target_cursors\":[]}"
             })
     void refusesOtherFile(String text) throws IOException {
         Path file = Files.writeString(directory.resolve("other.json"), text);

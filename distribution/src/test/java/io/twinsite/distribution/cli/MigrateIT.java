@@ -79,6 +79,12 @@ class MigrateIT {
         assertThat(TARGET.runTwinsite("export", "--site=west").assertSuccess().stdout())
                 .doesNotContain("deleted-at")
                 .contains("\"fleet.trucks\"", "\"route\":7", "2099-01-01T00:00:00");
+        // The checkpoint is not from this site's history, as after a restore.
+        assertThat(Commands.runCommand(createCommand("--until-safe", "--site=west"))
+                        .assertExitCode(1)
+                        .stderr())
+                .contains("the target may have lost copied documents");
+        assertThat(result.stderr()).doesNotContain(" INFO ");
     }
 
     @Test
