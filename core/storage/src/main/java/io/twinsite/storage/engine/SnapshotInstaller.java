@@ -196,7 +196,7 @@ final class SnapshotInstaller {
             }
             for (Frame frame : chunks) {
                 if (frame.records() != null) {
-                    current.writeStoredRecords(frame.records());
+                    current.writeStoredRecords(frame.records().bytes(), frame.records()::locateRecord);
                 } else if (frame.chunk().length > 0) {
                     current.writeChunk(frame.chunk());
                 }

@@ -9,8 +9,8 @@ import io.twinsite.model.Mutation;
 import io.twinsite.model.RecordView;
 import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.SnapshotImport;
-import io.twinsite.storage.segment.StoredRecords;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a snapshot's items into a cleared partition. Throws {@link MalformedDataException} for a bad chunk. */
@@ -53,14 +53,14 @@ final class SnapshotReader implements SnapshotImport {
     }
 
     @Override
-    public void writeStoredRecords(StoredRecords records) {
+    public void writeStoredRecords(byte[] records, ToLongFunction<RecordView> locator) {
         partition.markDirty();
         itemCount++;
         verifyRecords(
-                records.bytes(),
+                records,
                 0,
-                records.bytes().length,
-                record -> partition.getDocuments().putStored(record, records.locateRecord(record)));
+                records.length,
+                record -> partition.getDocuments().putStored(record, locator.applyAsLong(record)));
     }
 
     @Override

@@ -10,7 +10,6 @@ import io.twinsite.storage.index.LocationList;
 import io.twinsite.storage.index.PartitionIndex;
 import io.twinsite.storage.segment.Location;
 import io.twinsite.storage.segment.ReadPlan;
-import io.twinsite.storage.segment.RecordAssembler;
 import io.twinsite.storage.segment.SegmentTable;
 import java.util.List;
 import java.util.Set;

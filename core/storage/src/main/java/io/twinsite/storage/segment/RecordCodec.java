@@ -147,7 +147,7 @@ public final class RecordCodec {
     }
 
     /** Copies the record at {@code location} to {@code target}, verifies the copy, and makes {@code view} view it. */
-    void readRecord(Segment segment, long location, byte[] target, RecordView view) {
+    public void readRecord(Segment segment, long location, byte[] target, RecordView view) {
         int offset = Location.getOffset(location);
         int recordBytes = viewStoredHead(segment, location).getRecordBytes();
         copyBytes(segment, offset, target, recordBytes);

@@ -1,4 +1,4 @@
-package io.twinsite.storage.segment;
+package io.twinsite.storage.logstructured;
 
 import io.twinsite.model.ByteWriter;
 import io.twinsite.model.Content;
@@ -8,9 +8,13 @@ import io.twinsite.model.RecordWriter;
 import io.twinsite.storage.CorruptionException;
 import io.twinsite.storage.ScanOrder;
 import io.twinsite.storage.index.LocationList;
+import io.twinsite.storage.segment.Location;
+import io.twinsite.storage.segment.RecordCodec;
+import io.twinsite.storage.segment.Segment;
+import io.twinsite.storage.segment.SegmentTable;
 
 /** Combines the records of an index entry into one, with buffers that belong to one background thread. */
-public final class RecordAssembler {
+final class RecordAssembler {
     private static final int REUSED_BUFFER_BYTES = 32 << 10;
 
     private final SegmentTable segments;
@@ -24,7 +28,7 @@ public final class RecordAssembler {
     private final RecordView result = new RecordView();
     private final ContentView emptyContent = new ContentView().wrap(Content.EMPTY);
 
-    public RecordAssembler(SegmentTable segments, int partition) {
+    RecordAssembler(SegmentTable segments, int partition) {
         this.segments = segments;
         this.partition = partition;
     }
@@ -34,7 +38,7 @@ public final class RecordAssembler {
      *
      * @throws CorruptionException unless its records are intact and belong to the entry
      */
-    public RecordView assembleRecord(LocationList entries, int index) {
+    RecordView assembleRecord(LocationList entries, int index) {
         readRecord(entries.getMetadataLocation(index), entries.getPosition(index), metadataBuffer, metadata);
         RecordView content = metadata;
         if (entries.hasSeparateContent(index)) {
@@ -53,7 +57,7 @@ public final class RecordAssembler {
     }
 
     /** Drops the references to the buffers of a large document. */
-    public void releaseBuffers() {
+    void releaseBuffers() {
         metadata.clear();
         separateContent.clear();
         result.clear();
