@@ -115,7 +115,7 @@ records that are replayed from it are copied.
 | How are recent records cached? | In memory, or the page cache | The page cache, without `O_DIRECT` | One mechanism. See the next table |
 | How does the cleaner find the records? | Open | It parses the entries, with a parser from the partition module | A search for valid heads needs no parser, but binary bodies in fragments would make it quadratic. An index scan reads 4.5 GB at full size |
 | The write-back cache of hot keys | Stays | Deleted | It only saved copies |
-| Bulk transfers in file order | Yes | Not built | A snapshot of unsorted files makes one read per document, until its reads have them sorted |
+| Bulk transfers in file order | Yes | [Later](bulk-transfer.md) | Until then, a snapshot of unsorted files made one read per document |
 
 One write and `fdatasync` over a preallocated file, on ext4 under other load; two runs of up to 1,000 commits.
 

@@ -100,7 +100,7 @@ Read for the log as the store, aligned rounds, collections and expiry, by a revi
 |---|---|
 | `ClockCorrection` and `RecoveryRecords` each exempt one more case | Weaker. Both cases are listed known issues, are counted, and have a test of the checker |
 | `ReplicationTest` allows 115 ms for a commit notice instead of 55 | It follows the third copy's new delay of 80 ms |
-| `UnflushedWritesTest` uses smaller snapshots, and requires the refusal before the flush | Weaker. It hung with default snapshots on its 1 MiB reserve, and nobody has shown that a real reserve is enough |
+| `UnflushedWritesTest` uses smaller snapshots, and requires the refusal before the flush | Weaker. It hung with default snapshots on its 1 MiB reserve, and nobody had shown that a real reserve is enough. It has [the default snapshots again](bulk-transfer.md#snapshots-and-the-reserve) |
 | `MonotonicVersions` accepts a tombstone with its document's version | Only for an expiration |
 | `CachedDocumentsTest`, `DiskLimiterTest`, two cases of `EmptyPartitionTest` | Their code is deleted. `DiskSchedulerTest` has the limiter's cases |
 

@@ -25,7 +25,8 @@ final class TransferScenario implements Scenario {
 
     @Override
     public KeySpace createKeySpace(BenchOptions options) {
-        return options.createStandardKeySpace();
+        // While the source is down, its partitions have no majority, and no queued write has a deadline.
+        return options.createScaledKeySpace(/* lockedCount= */ 0);
     }
 
     @Override

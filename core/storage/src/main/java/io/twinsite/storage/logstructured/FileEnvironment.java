@@ -21,8 +21,8 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -34,6 +34,11 @@ final class FileEnvironment implements EngineEnvironment {
 
     /** A task of the start alternates between reading from the disk and computing. */
     private static final int THREADS_PER_CPU = 2;
+
+    /** Until the JIT compiler has optimized the tasks' code, more threads make a start slower (journal/bulk-transfer.md). */
+    private static final int INITIAL_THREAD_COUNT = 8;
+
+    private static final long WARM_UP_MILLIS = 1000;
 
     private final Path directory;
     private final long cacheBytes;
@@ -139,10 +144,21 @@ final class FileEnvironment implements EngineEnvironment {
     @Override
     public void runInParallel(List<Runnable> tasks) {
         var results = new ArrayList<Future<?>>();
+        int maxThreadCount = THREADS_PER_CPU * Runtime.getRuntime().availableProcessors();
         // Closing the pool waits for every task, so none uses native memory that a failure then frees.
-        try (var threads = Executors.newFixedThreadPool(
-                THREADS_PER_CPU * Runtime.getRuntime().availableProcessors())) {
+        try (var threads = new ThreadPoolExecutor(
+                Math.min(INITIAL_THREAD_COUNT, maxThreadCount),
+                maxThreadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>())) {
             tasks.forEach(task -> results.add(threads.submit(task)));
+            threads.shutdown();
+            if (!threads.awaitTermination(WARM_UP_MILLIS, TimeUnit.MILLISECONDS)) {
+                threads.setCorePoolSize(maxThreadCount);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
         for (Future<?> result : results) {
             if (result.state() != Future.State.SUCCESS) {
