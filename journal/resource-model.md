@@ -23,31 +23,26 @@ when it allocates and releases when it drops a buffer. Every budget is exported 
 
 Order among waiting users is not a budget's job: that belongs to `ShardScheduler`'s classes.
 
-## State
+## The root
 
-| Budget | Share of its parent | Default |
-|---|--:|--:|
-| `shard` | | 512 MiB |
-| `shard/uncommitted` | 1/8 | 64 MiB |
-| `shard/uncommitted/merge_scans` | 1/8 | 8 MiB |
-| `shard/uncommitted/lock_drains` | 1/4 | 16 MiB |
-| `shard/entry_fragments` | 1/32 | 16 MiB |
-| `shard/idle_entry_buffers` | 1/128 | 4 MiB |
-| `shard/forwarded_requests` | 1/64 | 8 MiB |
-| `shard/kv_port`, half each for `idle_batches` and `idle_calls` | 1/128 | 4 MiB |
-| `ports` | | Half of the heap, at least 256 MiB |
-| `ports/kv_buffers`, `http_bodies` | 1/4 each | At least 96 and 40 MiB |
-| `ports/kv_handshakes`, `http_headers` | 1/8 each | 16 to 128 MiB |
+`NodeMemory` divides the heap ([architecture](../docs/architecture.md#memory)). A tree that fits every heap was not possible: each
+path must hold a few 20 MiB bodies, and those minimums add up to 626 MiB per shard and 800 MiB for the ports. Scaling them down
+would let the streams' uncommitted entries fill the clients' budget, against P5. So the root exceeds a small heap. To fit a
+production heap, the KV and HTTP pools went from 1/8 to 1/16 of the heap above 128 MiB, and each read pool from 1/32 to 1/64.
 
-All event loops share the ports' pools, so each counts for itself, and the tree checks their sum and exports them. The 16 KiB that
-each connection has of its own are outside the tree.
+A leader counts another node's call only until its shard has taken the write. Counting it until the response would have put a lock
+holder's large write behind other keys' paced ones, which the shard lets it overtake.
 
-The first five equal the earlier constants. Not done yet:
+## What remains
 
-- The root is a constant, the heap that an automatic shard count allows per shard. It can follow the heap once the stream's, the
-  engine's and the ports' budgets are in the tree. Their constants add up to 338 MiB per shard and a quarter of the heap, so with
-  the 84 MiB above they exceed a 512 MiB share.
-- The 8 MiB for copies of conflict winners. As an eighth of `uncommitted` it fell to 64 KiB in `ShardMemoryTest`, below one
-  document, and small writes were then refused during a catch-up with large conflicts. It stays a constant until the pressure level exists.
-- The pressure level, which replaces the backpressure predicates of `TargetStore` and `ShardStorage`. It is to be the highest of the
-  ratios of use to limit in the budgets for uncommitted and for unflushed data.
+Of the classes whose names contain Budget, Window, Pacer, Admission, Rate, Limit, Throttle or Priority, 0.3.0 has 36 and this
+release 33; `FairShare`, `RequestShedder` and `ReadSlice` are new besides. The aim of 15 is missed.
+
+| Classes | Why they stay |
+|---|---|
+| `BufferBudget`, `ReadBudget`, `ExportBudget`, `PageBudget` | Several threads share them, and they differ in how they wait. All but the last are in the tree. One thread-safe pool could replace them |
+| `SpaceAdmission`, `InboundAdmission`, `InboundRate`, `InboundThrottle`, `CatchUpRate`, `BacklogBudget` | They guard disk space, which is no pressure source yet |
+| `SweepRate`, `BandwidthLimiter`, Raft's `Budget` | Token buckets, which one class could replace |
+
+The pressure level gates client admission and followers' acknowledgements. Streams, scans and snapshots still ask the engine's
+predicates, so a cleaner that is behind slows them only through the followers.

@@ -17,6 +17,7 @@ public record ClusterCounters(Map<String, Long> values) {
     public static final String ELIDED_MUTATIONS = "twinsite_replication_elided_mutations_total";
     public static final String METADATA_READS = "twinsite_store_metadata_reads_total";
     public static final String DISCARDED_BODIES = "twinsite_store_bodies_discarded_total";
+    public static final String LOST_LEADERS = "twinsite_lost_leaders_total";
     private static final String PURGED_TOMBSTONES = "twinsite_store_tombstones_purged_total";
 
     private static final Pattern SAMPLE = Pattern.compile("(?m)^(twinsite_\\w+_total)\\{.*} (\\S+)$");

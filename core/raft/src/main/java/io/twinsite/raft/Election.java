@@ -81,6 +81,7 @@ final class Election {
     void onLeaderLost(int successorId) {
         isHandover = successorId != 0;
         if (successorId == 0) {
+            shard.lostLeaderCount++;
             schedulePreVote();
         } else if (successorId == shard.nodeId && canCampaign()) {
             if (replica.getMemberships().getLatest().preferredLeader() == shard.nodeId) {

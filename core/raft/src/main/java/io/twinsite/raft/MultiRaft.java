@@ -255,6 +255,11 @@ public final class MultiRaft {
         group.markDirty();
     }
 
+    /** Returns how often a replica has lost its leader without a handover. */
+    public long getLostLeaderCount() {
+        return shard.lostLeaderCount;
+    }
+
     /** Returns the number of damaged replicas that were rebuilt since the start. */
     public long getRepairCount() {
         return shard.repairCount;

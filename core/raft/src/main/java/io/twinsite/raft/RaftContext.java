@@ -63,6 +63,7 @@ final class RaftContext implements LinkHost {
 
     final LatencyHistogram lateRoundTimes = new LatencyHistogram();
     long repairCount;
+    long lostLeaderCount;
 
     private final ByteWriter frameWriter = new ByteWriter();
     private final NodeClock clock;

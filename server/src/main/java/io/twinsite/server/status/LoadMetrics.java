@@ -26,6 +26,14 @@ final class LoadMetrics {
                 "buffer_refusals",
                 "KV and HTTP requests that were refused for lack of buffer memory.",
                 BufferBudget.getRefusalCount());
+        metrics.addCounter(
+                "lost_leaders",
+                "Times that a replica lost its leader without a handover.",
+                MetricWriter.sumValues(
+                        Blocking.awaitResult(services.shards()
+                                        .callAllShards(shard -> shard.getRaft().getLostLeaderCount()))
+                                .stream(),
+                        Long::longValue));
         var shardTimes = Blocking.awaitResult(services.shards().callAllShards(LoadMetrics::getNanosByClass));
         for (WorkClass workClass : WorkClass.values()) {
             metrics.addCounter(

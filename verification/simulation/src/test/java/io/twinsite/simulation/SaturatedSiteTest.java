@@ -15,29 +15,45 @@ import io.twinsite.partition.compression.CompressionSettings;
 import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.RaftSettings;
 import io.twinsite.replicator.api.ReplicatorSettings;
+import io.twinsite.shard.admission.FairShare;
 import io.twinsite.simulation.cluster.ClusterSettings;
 import io.twinsite.simulation.cluster.PlacementSettings;
+import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.workload.Operation;
 import io.twinsite.storage.EngineOptions;
 import io.twinsite.storage.wal.WalOptions;
+import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loads a site whose shards are 50 times slower than a server's. All durations are simulated. */
 class SaturatedSiteTest {
     private static final int PARTITION_COUNT = 12;
     private static final int SATURATION_RATE = 2_200;
+    private static final int TWO_SITE_SATURATION_RATE = 1_250;
     private static final int KEY_COUNT = 5_000;
+
+    /** As many per write and second as the customer's 50,000. */
+    private static final int HOT_KEY_COUNT = 360;
+
+    private static final Duration LOCK_DURATION = Duration.ofSeconds(30);
+    private static final long LOCK_RETRY_NANOS = Duration.ofMillis(200).toNanos();
     private static final Duration CLIENT_TIMEOUT = Duration.ofMillis(2_500);
 
     private final Scheduler scheduler = new Scheduler(1);
@@ -56,6 +72,9 @@ class SaturatedSiteTest {
                     ReplicatorSettings.DEFAULTS,
                     CompressionSettings.DEFAULTS,
                     PlacementSettings.DEFAULTS));
+
+    /** The writes that found their partition in a handover. */
+    private int unsentWriteCount;
 
     @BeforeEach
     void startCluster() {
@@ -181,6 +200,157 @@ class SaturatedSiteTest {
         assertThat(listTerms()).isEqualTo(terms);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5})
+    void keepsThroughputAndLeadersWhileBothSitesAreOverloaded(int overloadFactor) {
+        List<Long> terms = listTerms();
+        var ports = new Ports();
+
+        int writtenCount = 0;
+        for (int second = 0; second < 10; second++) {
+            writtenCount += ports.runLoadForOneSecond(overloadFactor * TWO_SITE_SATURATION_RATE);
+        }
+
+        assertThat(writtenCount / 10.0 / Site.values().length).isGreaterThan(0.9 * TWO_SITE_SATURATION_RATE);
+        assertThat(listTerms()).isEqualTo(terms);
+    }
+
+    /** A write takes about seven turns to be acknowledged, and the clients' least slice makes a slow shard's turns long. */
+    @Test
+    @ExpectedFailure(messagePattern = "(?s).*lag in milliseconds.*")
+    void keepsLagWhileSlowSitesAreOverloaded() {
+        cluster.getNodes().forEach(node -> node.getProcess().setCpuSlowdownFactor(2));
+        var ports = new Ports();
+
+        for (int second = 0; second < 10; second++) {
+            var _ = ports.runLoadForOneSecond(TWO_SITE_SATURATION_RATE);
+            assertThat(getLagMillis()).as("lag in milliseconds").isLessThan(2_000);
+        }
+    }
+
+    @Test
+    void keepsLatencyOfOtherKeysWhileLockedDocumentsGetTenthOfWrites() {
+        assertThat(computeP99RatioWithLocks(10)).isLessThan(1.5);
+    }
+
+    /** A deferred write costs over twice as much as another, so the locks raise the utilization to about 90%. */
+    @Test
+    @ExpectedFailure(messagePattern = "(?s).*p99 ratio.*")
+    void keepsLatencyOfOtherKeysWhileLockedDocumentsGetFifthOfWrites() {
+        assertThat(computeP99RatioWithLocks(5)).as("p99 ratio").isLessThan(1.5);
+    }
+
+    @Test
+    void answersWritesToLockedDocumentsInTimeAtSaturation() {
+        createHotDocuments();
+        startLocking();
+
+        List<Operation> operations = runLoad(SATURATION_RATE, 35, createHotKeyIndexes(5));
+        scheduler.runFor(LOCK_DURATION.plusSeconds(10));
+
+        assertThat(operations.size() + unsentWriteCount).isEqualTo(35 * SATURATION_RATE);
+        assertThat(getMaxLatency(operations)).isBetween(LOCK_DURATION.minusSeconds(1), LOCK_DURATION.plusSeconds(2));
+    }
+
+    /** Returns the other keys' p99 at 70% of the saturation rate, relative to the same load without locks. */
+    private double computeP99RatioWithLocks(int writesPerHotWrite) {
+        int rate = SATURATION_RATE * 7 / 10;
+        IntSupplier keyIndexes = createHotKeyIndexes(writesPerHotWrite);
+        createHotDocuments();
+        long controlNanos = getOtherKeysP99Nanos(runLoad(rate, 10, keyIndexes));
+        startLocking();
+        runLoad(rate, (int) LOCK_DURATION.toSeconds(), keyIndexes);
+        List<Operation> operations = runLoad(rate, 10, keyIndexes);
+        assertThat(getMaxLatency(operations)).isGreaterThan(Duration.ofSeconds(5));
+        return (double) getOtherKeysP99Nanos(operations) / (double) controlNanos;
+    }
+
+    private IntSupplier createHotKeyIndexes(int writesPerHotWrite) {
+        var random = scheduler.getRandom();
+        return () -> random.nextInt(writesPerHotWrite) == 0
+                ? KEY_COUNT + random.nextInt(HOT_KEY_COUNT)
+                : random.nextInt(KEY_COUNT);
+    }
+
+    private void createHotDocuments() {
+        runLoad(
+                HOT_KEY_COUNT,
+                1,
+                IntStream.range(KEY_COUNT, KEY_COUNT + HOT_KEY_COUNT).iterator()::nextInt);
+    }
+
+    private void startLocking() {
+        for (int index = 0; index < HOT_KEY_COUNT; index++) {
+            Key key = createKey(KEY_COUNT + index);
+            scheduler.scheduleWithin(LOCK_DURATION, () -> keepLocked(key));
+        }
+    }
+
+    /** One connection to each node, whose requests beyond the fair share never reach the shard. */
+    private final class Ports {
+        private final Map<SimulatedNode, Long> dueNanosByNode = new HashMap<>();
+        private int writtenCount;
+
+        /** Returns the writes that both sites have acknowledged meanwhile. */
+        int runLoadForOneSecond(int writesPerSite) {
+            writtenCount = 0;
+            for (int count = 0; count < writesPerSite; count++) {
+                for (Site site : Site.values()) {
+                    sendWrite(site, createKey(scheduler.getRandom().nextInt(KEY_COUNT)));
+                }
+                scheduler.runFor(Duration.ofSeconds(1).dividedBy(writesPerSite));
+            }
+            return writtenCount;
+        }
+
+        private void sendWrite(Site site, Key key) {
+            Replica leader = cluster.findLeader(cluster.getGroup(site, key)).orElse(null);
+            if (leader == null) {
+                return;
+            }
+            long intervalNanos = leader.getShard().getAdmission().getFairShare().getIntervalNanos();
+            long nowNanos = scheduler.getNowNanos();
+            long dueNanos = dueNanosByNode.getOrDefault(leader.node(), 0L);
+            if (intervalNanos == FairShare.UNLIMITED || dueNanos <= nowNanos) {
+                dueNanosByNode.put(leader.node(), FairShare.computeNextDueNanos(dueNanos, nowNanos, intervalNanos));
+                var write = new Request.Write(key, new Update.Put(0, new byte[100]), Condition.NONE);
+                sendRequest(site, write, operation -> writtenCount += isWritten(operation) ? 1 : 0);
+            }
+        }
+    }
+
+    private void keepLocked(Key key) {
+        sendRequest(
+                new Request.Lock(key, (int) LOCK_DURATION.toMillis()),
+                operation -> scheduler.scheduleAfter(
+                        operation.response() instanceof Response.LockGranted
+                                ? LOCK_DURATION.toNanos()
+                                : LOCK_RETRY_NANOS,
+                        () -> keepLocked(key)));
+    }
+
+    private static long getOtherKeysP99Nanos(List<Operation> operations) {
+        Set<Key> hotKeys = IntStream.range(KEY_COUNT, KEY_COUNT + HOT_KEY_COUNT)
+                .mapToObj(ScenarioCluster::createKey)
+                .collect(Collectors.toSet());
+        long[] latencies = operations.stream()
+                .filter(operation -> !hotKeys.contains(operation.request().key()))
+                .mapToLong(operation ->
+                        isWritten(operation) ? operation.endNanos() - operation.startNanos() : Long.MAX_VALUE)
+                .sorted()
+                .toArray();
+        return latencies[latencies.length * 99 / 100];
+    }
+
+    private long getLagMillis() {
+        return cluster.getGroups().stream()
+                .flatMap(group -> cluster.findLeader(group).stream())
+                .mapToLong(leader ->
+                        leader.getShard().getReplicator().getStatus().outbound().getLagMillis())
+                .max()
+                .orElseThrow();
+    }
+
     private List<Long> listTerms() {
         return cluster.getGroups().stream()
                 .map(group ->
@@ -212,10 +382,16 @@ class SaturatedSiteTest {
     }
 
     private void sendRequest(Request request, Consumer<Operation> listener) {
+        sendRequest(Site.EAST, request, listener);
+    }
+
+    private void sendRequest(Site site, Request request, Consumer<Operation> listener) {
         long startNanos = scheduler.getNowNanos();
         Consumer<Response> callback = response ->
-                listener.accept(new Operation(Site.EAST, request, startNanos, scheduler.getNowNanos(), response));
-        var group = cluster.getGroup(Site.EAST, request.key());
+                listener.accept(new Operation(site, request, startNanos, scheduler.getNowNanos(), response));
+        var group = cluster.getGroup(site, request.key());
+        unsentWriteCount +=
+                request instanceof Request.Write && cluster.findLeader(group).isEmpty() ? 1 : 0;
         cluster.findLeader(group)
                 .ifPresent(leader -> leader.process()
                         .queueRequest(group.partition(), shard -> shard.submitRequest(request, callback)));

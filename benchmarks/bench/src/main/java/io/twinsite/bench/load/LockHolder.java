@@ -69,7 +69,7 @@ final class LockHolder {
             long dueNanos = timeline.findDueTime(write.startNanos());
             long delayNanos = warehouse.getDowntime(site).computeCountedDelay(dueNanos, write.endNanos() - dueNanos);
             warehouse.recordDelay(write, delayNanos, delayNanos);
-        } else if (write.isSuccessful()) {
+        } else if (write.isSuccessful() && warehouse.getLocking().timesRemoteWrites()) {
             warehouse.watchArrival(write, () -> {
                 arrivedWrite = write;
                 arrivalNanos = System.nanoTime();
@@ -166,16 +166,37 @@ final class LockHolder {
         }
     }
 
+    /**
+     * The timeline is incomplete while a lock request that may have preceded the arrival is unanswered, which under overload
+     * can take seconds. That lock can only make {@code write} due later, so a read can show that it was in time.
+     */
+    private void confirmIfApplied(Operation write, long dueNanos) {
+        warehouse.beginTask();
+        worker.probeDocument(site, keyIndex, read -> {
+            long delayNanos = read.endNanos() - dueNanos;
+            if (write.equals(arrivedWrite)
+                    && read.vector().coversVersion(write.getVersion())
+                    && delayNanos <= Locking.MAX_DELAY.toNanos()) {
+                arrivedWrite = null;
+                warehouse.recordDelay(write, 0, delayNanos);
+            }
+            warehouse.endTask();
+        });
+    }
+
     /** Writes are applied in order, so probing the newest one that has arrived covers the older ones. */
     private void probeWriteIfDue() {
         Operation write = arrivedWrite;
         long dueNanos = timeline.findDueTime(arrivalNanos);
-        // The timeline is incomplete while a lock request that may have preceded the arrival is unanswered.
-        if (write == null || (isLockRequested && lockRequestNanos <= arrivalNanos)) {
+        if (write == null) {
             return;
         }
         if (dueNanos > System.nanoTime()) {
             scheduleProbe(dueNanos);
+            return;
+        }
+        if (isLockRequested && lockRequestNanos <= arrivalNanos) {
+            confirmIfApplied(write, dueNanos);
             return;
         }
         arrivedWrite = null;

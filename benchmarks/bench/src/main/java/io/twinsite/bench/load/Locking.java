@@ -10,8 +10,9 @@ import java.time.Duration;
  * @param duration the requested lock duration
  * @param minHoldFraction the shortest part of {@code duration} for which a lock is held
  * @param writeFraction the fraction of all writes that other clients send to the locked keys
+ * @param timesRemoteWrites whether P4 is checked for the other site's writes too, which adds up to a write and two reads for each
  */
-public record Locking(Duration duration, double minHoldFraction, double writeFraction) {
+public record Locking(Duration duration, double minHoldFraction, double writeFraction, boolean timesRemoteWrites) {
     /** The limit of P4. */
     public static final Duration MAX_DELAY = Duration.ofSeconds(10);
 
@@ -22,6 +23,14 @@ public record Locking(Duration duration, double minHoldFraction, double writeFra
             throw new IllegalArgumentException(
                     "lock duration must be whole seconds in [1s, 30s]: lock_duration=" + Durations.format(duration));
         }
+    }
+
+    public Locking(Duration duration, double minHoldFraction, double writeFraction) {
+        this(duration, minHoldFraction, writeFraction, /* timesRemoteWrites= */ true);
+    }
+
+    public Locking withoutRemoteTiming() {
+        return new Locking(duration, minHoldFraction, writeFraction, /* timesRemoteWrites= */ false);
     }
 
     public static Locking ofStandard(Duration duration) {

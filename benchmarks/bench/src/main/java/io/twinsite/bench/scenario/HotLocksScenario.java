@@ -27,7 +27,8 @@ final class HotLocksScenario implements Scenario {
         Locking locking = LocksScenario.createLocking(options);
 
         double controlMillis = getP99Millis(applyLoad(run, createShape(run, rate)));
-        LoadReport locked = applyLoad(run, createShape(run, rate).setLocking(locking));
+        // The probes would add a load that the control lacks.
+        LoadReport locked = applyLoad(run, createShape(run, rate).setLocking(locking.withoutRemoteTiming()));
         LoadReport saturated = applyLoad(run, createShape(run, capacity).setLocking(locking));
 
         run.addFigure("write_p99_micros_without_locks", Math.round(1e3 * controlMillis));

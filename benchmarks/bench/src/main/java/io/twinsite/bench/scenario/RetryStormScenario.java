@@ -1,6 +1,7 @@
 package io.twinsite.bench.scenario;
 
 import io.twinsite.bench.BenchSession;
+import io.twinsite.bench.ClusterCounters;
 import io.twinsite.bench.load.Load;
 import io.twinsite.bench.load.LoadShape;
 import io.twinsite.bench.load.Locking;
@@ -12,7 +13,6 @@ import io.twinsite.bench.workload.Mix;
 import io.twinsite.model.Site;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Measures the saturation rate, and then offers 2 and 5 times as much from clients that retry as the SDKs do. */
 final class RetryStormScenario implements Scenario {
@@ -44,7 +44,7 @@ final class RetryStormScenario implements Scenario {
     private static LoadReport applyOverload(ScenarioRun run, long capacity, int factor) {
         BenchOptions options = run.getOptions();
         BenchSession session = run.getSession();
-        long initialRevision = sumMapRevisions(run);
+        ClusterCounters initialCounters = run.fetchCounters();
         LoadShape shape = run.createShape(factor * capacity)
                 .setMix(Mix.UPSERT)
                 .setWarmup(SETTLE_TIME)
@@ -61,20 +61,12 @@ final class RetryStormScenario implements Scenario {
         long goodputPercent = 100 * report.writesPerSecond() / (Site.values().length * capacity);
         run.expectTimedAtLeast("goodput_percent" + suffix, goodputPercent, MIN_GOODPUT_PERCENT);
         run.expectTimedAtMost("peak_lag_millis" + suffix, report.server().peakLagMillis(), ServiceLevel.MAX_LAG_MILLIS);
-        run.expectTimedAtMost("map_revision_increase" + suffix, sumMapRevisions(run) - initialRevision, 0);
+        run.expectTimedAtMost(
+                "lost_leader_count" + suffix,
+                run.fetchCounters().getIncrease(ClusterCounters.LOST_LEADERS, initialCounters),
+                0);
         run.addFigure("unsent_count" + suffix, report.total().unsentCount());
         return report;
-    }
-
-    /** A map's revision rises with every election. */
-    private static long sumMapRevisions(ScenarioRun run) {
-        return run.getWorkers()
-                .<Long>runAction((worker, result) -> result.accept(Stream.of(Site.values())
-                        .mapToLong(site -> worker.getClient(site)
-                                .getClusterMap()
-                                .revision()
-                                .counter())
-                        .sum()));
     }
 
     private static void setTimeout(ScenarioRun run, Duration timeout) {
