@@ -82,7 +82,8 @@ The medians' ratio is 0.58, within the service level, and **the goal of half is 
 the probe's own slot explains only 0.28, so a few percent of the time may be unpaced by mistake.
 
 32 synchronous clients per site are [as fast as with 0.3.0](../docs/performance.md#clients-that-wait-for-each-response). 256 that lock or edit paths got 15% fewer operations for the same
-CPU time each. That build compiled later, which may explain it; it was not isolated.
+CPU time each. That build compiled later. Without that, at a load average of 115 and in three alternating runs, a lock with its write took 123 / 139 / 136 µs against 219 / 154 / 168,
+and a path edit 92 / 91 / 94 against 107 / 100 / 132. The rates overlapped, but varied too much to exclude a loss of 15%.
 
 In a profile of the first aligned build, sockets, wake-ups and the WAL thread were a quarter of the time, and Raft's own code about 3%. Compression took 9 µs, twice its cost with warm caches, the index of the
 six copies 10, and the cleaner 7. Raft, the WAL and the peer transport allocated 400 bytes per write.
