@@ -10,7 +10,9 @@ import io.twinsite.partition.api.ChangeCursor;
 import io.twinsite.partition.api.Condition;
 import io.twinsite.partition.api.ConflictFilter;
 import io.twinsite.partition.api.ConflictPage;
+import io.twinsite.partition.api.Lineage;
 import io.twinsite.partition.api.Response;
+import io.twinsite.partition.api.SalvagedItem;
 import io.twinsite.partition.state.AppliedState;
 import io.twinsite.partition.state.EntryCodec;
 import io.twinsite.partition.state.Table;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -169,6 +172,21 @@ class LargeConflictLogTest {
         west.runUntilIdle();
 
         assertThat(west.listConflicts()).extracting(ConflictRecord::key).containsExactly(key);
+    }
+
+    @Test
+    void salvagesEarlierRecordsFromAmongPointers() {
+        var expected = ReleasedConflicts.storeVersion3Records(west, List.of(createKey(0, 1), createKey(0, 51)));
+        logConflicts(50, index -> createKey(0, 2 * index));
+        var state = new AppliedState(0, west.getContext());
+        var rows = state.getTable(Table.CONFLICTS).scanRecords(new byte[0], null, 100, Integer.MAX_VALUE);
+
+        var items = ConflictSalvage.decodeRows(state, rows, _ -> null, _ -> Lineage.EMPTY);
+
+        assertThat(ConflictSalvage.mayIdIndexHoldRecords(state.getHeader())).isTrue();
+        assertThat(items).hasSameSizeAs(rows);
+        assertThat(items.stream().flatMap(Optional::stream).map(item -> ((SalvagedItem.Conflict) item).conflict()))
+                .isEqualTo(expected);
     }
 
     private void logConflicts(int recordCount, IntFunction<Key> keyFactory) {
