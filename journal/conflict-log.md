@@ -19,7 +19,7 @@ A local write that loses to a lock holder is rejected by its own site, so the sa
 
 ## Layout
 
-Each partition has two ordered tables: records by (key, loser version), and an index by (detection time, key, loser
+Release 0.4.0 [moved the records and the winners](conflict-log-layout.md). Until then, each partition had two ordered tables: records by (key, loser version), and an index by (detection time, key, loser
 version) without values. Verdict and key queries take one look-up or one range scan; a time query pays one look-up per row.
 
 A sequence number per partition would have made the index smaller, but a site-wide cursor would then hold 1,024 positions.
