@@ -65,3 +65,10 @@ It refuses every older absent key, and a trial with deletes or expiries is enoug
 | **An override that dates the copy `purgeFloor + 1`** | Holds in 14,875 states, provided that it copies the source's present version, as DCP does. It can revive a purged delete, so the operator must ask for it |
 
 In the simulator, one seed in 13 has migrated writes from 20 ms to 30 days old, a fifth of them overrides and a fifth repeated at the other site.
+
+### Changes at the source that are no writes
+
+An import or an expiration gives the source's document a new CAS, so its copy beat an application's earlier write at the target. The import was
+reproduced; Couchbase's expiration was found by reading. An expiration is now dated just after the source's last write. Skipping it would keep an older
+copy whenever DCP had omitted the write in between. An import cannot be told from a write without marking copies in the record format, so
+applications may not write at the target until the source's importers have stopped.

@@ -155,8 +155,9 @@ final class ChangeCopier implements DatabaseChangeListener {
         var collection = CollectionName.of(
                 change.getCollection().scope().name(), change.getCollection().name());
         Key key = Key.of(collection, change.getKey());
+        long timestamp = offsets.selectTimestamp(change.getCas(), isExpiration(change));
         if (!(change instanceof Mutation mutation)) {
-            return KvRequest.ofMigration(key, null, change.getCas());
+            return KvRequest.ofMigration(key, null, timestamp);
         }
         var attributes = new TreeMap<>(change.getXattrs());
         attributes.keySet().removeIf(Attributes::isLocalName);
@@ -167,7 +168,7 @@ final class ChangeCopier implements DatabaseChangeListener {
                 change.getContent(),
                 Attributes.fromMap(attributes),
                 expiryMillis);
-        return KvRequest.ofMigration(key, content, change.getCas(), overridesPurges);
+        return KvRequest.ofMigration(key, content, timestamp, overridesPurges);
     }
 
     private void sendRequest(KvRequest request, DocumentChange change, Runnable completion) {
@@ -196,9 +197,13 @@ final class ChangeCopier implements DatabaseChangeListener {
     }
 
     private void recordActivity(DocumentChange change) {
-        if (!(change instanceof Deletion deletion && deletion.isDueToExpiration())) {
+        if (!isExpiration(change)) {
             lastWriteNanos = System.nanoTime();
         }
+    }
+
+    private static boolean isExpiration(DocumentChange change) {
+        return change instanceof Deletion deletion && deletion.isDueToExpiration();
     }
 
     private void reportFailure(DocumentChange change, String cause) {

@@ -16,6 +16,7 @@ final class CopiedOffsets {
     private final String sourceBucket;
     private final Map<Integer, PartitionState> partitions = new HashMap<>();
     private final Set<Integer> rolledBackPartitions;
+    private long lastWriteCas;
 
     private static final class PartitionState {
         final Queue<PendingChange> pendingChanges = new ArrayDeque<>();
@@ -33,6 +34,7 @@ final class CopiedOffsets {
 
     CopiedOffsets(MigrationCheckpoint checkpoint) {
         sourceBucket = checkpoint.sourceBucket();
+        lastWriteCas = checkpoint.lastWriteCas();
         rolledBackPartitions = new TreeSet<>(checkpoint.rolledBackPartitions());
         checkpoint.offsets().forEach((partition, offset) -> getState(partition).copiedOffset = offset.toStreamOffset());
     }
@@ -43,6 +45,18 @@ final class CopiedOffsets {
         var change = new PendingChange(offset);
         state.pendingChanges.add(change);
         return () -> markCopied(state, change);
+    }
+
+    /**
+     * Returns the timestamp of the copy of a change with {@code cas}. Couchbase gives an expiration a new CAS, although no
+     * application wrote. It is dated just after the source's last write, so it removes a copy but no write after the switch.
+     */
+    synchronized long selectTimestamp(long cas, boolean isExpiration) {
+        if (isExpiration) {
+            return Math.min(cas, lastWriteCas + 1);
+        }
+        lastWriteCas = Math.max(lastWriteCas, cas);
+        return cas;
     }
 
     /** Forgets the partition's offset and its pending changes. */
@@ -71,7 +85,8 @@ final class CopiedOffsets {
                 sourceBucket,
                 offsets,
                 List.copyOf(rolledBackPartitions),
-                List.of());
+                List.of(),
+                lastWriteCas);
     }
 
     private synchronized void markCopied(PartitionState state, PendingChange change) {

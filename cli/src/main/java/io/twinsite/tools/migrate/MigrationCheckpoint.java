@@ -20,13 +20,15 @@ import java.util.Objects;
  *
  * @param offsets by source partition; the others start at their beginning
  * @param targetCursors positions in the target's change feed that follow those commits
+ * @param lastWriteCas the highest CAS of the source's changes other than expirations
  */
 record MigrationCheckpoint(
         int formatVersion,
         String sourceBucket,
         Map<Integer, Offset> offsets,
         List<Integer> rolledBackPartitions,
-        List<String> targetCursors) {
+        List<String> targetCursors,
+        @DecimalString long lastWriteCas) {
     static final int FORMAT_VERSION = 1;
 
     record Offset(@DecimalString long uuid, long sequence, long snapshotStart, long snapshotEnd, long manifestId) {
@@ -47,7 +49,7 @@ record MigrationCheckpoint(
     /** Returns an empty checkpoint if there is no file. Throws for any other content, so that the file is not overwritten. */
     static MigrationCheckpoint readFile(Path file, String sourceBucket) {
         if (!Files.exists(file)) {
-            return new MigrationCheckpoint(FORMAT_VERSION, sourceBucket, Map.of(), List.of(), List.of());
+            return new MigrationCheckpoint(FORMAT_VERSION, sourceBucket, Map.of(), List.of(), List.of(), 0);
         }
         String message = "not a migration's checkpoint for source_bucket=%s; delete it to start again: file=%s"
                 .formatted(sourceBucket, file);
@@ -65,7 +67,8 @@ record MigrationCheckpoint(
     }
 
     MigrationCheckpoint withTargetCursors(List<String> cursors) {
-        return new MigrationCheckpoint(formatVersion, sourceBucket, offsets, rolledBackPartitions, cursors);
+        return new MigrationCheckpoint(
+                formatVersion, sourceBucket, offsets, rolledBackPartitions, cursors, lastWriteCas);
     }
 
     void writeFile(Path file) {

@@ -19,7 +19,7 @@ class CopiedOffsetsTest {
     private static final String BUCKET = "shipments";
 
     private final CopiedOffsets offsets = new CopiedOffsets(
-            new MigrationCheckpoint(MigrationCheckpoint.FORMAT_VERSION, BUCKET, Map.of(), List.of(), List.of()));
+            new MigrationCheckpoint(MigrationCheckpoint.FORMAT_VERSION, BUCKET, Map.of(), List.of(), List.of(), 0));
 
     @TempDir
     Path directory;
@@ -44,6 +44,17 @@ class CopiedOffsetsTest {
 
         assertThat(offsets.getOffset(3)).isEqualTo(StreamOffset.ZERO);
         assertThat(saveAndReload().createCheckpoint().rolledBackPartitions()).containsExactly(3);
+    }
+
+    @Test
+    void datesExpirationJustAfterLastWriteAlsoAfterRestart() {
+        assertThat(offsets.selectTimestamp(70, false)).isEqualTo(70);
+        assertThat(offsets.selectTimestamp(50, false)).isEqualTo(50);
+
+        CopiedOffsets restarted = saveAndReload();
+
+        assertThat(restarted.selectTimestamp(900, true)).isEqualTo(71);
+        assertThat(restarted.selectTimestamp(60, true)).isEqualTo(60);
     }
 
     @ParameterizedTest
