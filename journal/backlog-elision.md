@@ -84,5 +84,15 @@ a write may take 21 bytes. Sizes are before the frame's compression.
 | 10 million | 225.8 | 77.7 | 70.6 | 38.7 |
 
 The customer's 50,000 hot documents fit with room to spare, and 10 million keys fit in neither design. Between 250,000
-and about 2 million keys, one range would converge in time and ours does not. The ranges stay short, because the target
-resolves one without a pause, and local writes wait meanwhile. The guarantees state the bound.
+and about 2 million keys, one range would converge in time and ranges of 4,096 do not.
+
+## Extended ranges
+
+A complete range now extends to 32,768 entries or two bodies of the maximum size, which is about the table's "one range". Its partition's local
+writes wait for its commit, so it extends only while heartbeats show a queue on the path, and is sent only if a quarter fewer bodies remain. One session
+per shard may hold such a range. `StreamMemoryTest` covers it; no real link was timed.
+
+Sending a key's newest body ahead of its sequence would need no range at all. But the target would then hold a version beyond its checkpoint, and a
+source that was restored meanwhile would not be detected.
+
+Three documents of 20 MiB that are rewritten in turn in one partition still exceed a range. The guarantees state the bound.

@@ -3,6 +3,8 @@
 This entry was written after the changes, from their code and commit messages and from new measurements. The
 measurements that led to them, and any options that were discarded, were not kept.
 
+[A later entry](stream-admission.md) replaces the window that is described here.
+
 ## Problem
 
 P5 says that no local write waits because of the link. An outage can delay local writes in two indirect ways: the source
