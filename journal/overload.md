@@ -82,4 +82,5 @@ the latter; it was not built.
 
 On the idle machine above, `hot-locks` with locks of 10 s collapsed: a p99 of 10 s against 77 and 87 ms, with 753 and 1,886
 unconfirmed deadlines and none late. The third run timed out. Its locks and the checker's own probes added, by estimate, 40% to the
-requests, so the load was beyond saturation. The compared phase now omits the probes, and has not been run again.
+requests, so the load was beyond saturation. The compared phase now omits the probes. Its one run since, at a fifth of the size and a
+load average of 127, still failed: 14 s against 295 ms, with 11 unconfirmed deadlines and none late. It needs an idle machine.
