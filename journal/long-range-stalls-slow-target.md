@@ -17,9 +17,9 @@ wait for its key: see [a refused write replaced the holder's](refused-write-repl
 **Cost.** While a range spans turns, more than 128 waiting writes to its keys get a retryable refusal, and the shard's other
 ranges wait.
 
-**Still open.** The first test of this bug also had 170 KB of bodies behind the range. At that speed, reading those frames takes
+**Fixed later.** The first test of this bug also had 170 KB of bodies behind the range. At that speed, reading those frames takes
 over 500 ms before any of them is resolved, which deposes the leader once or twice, until the followers' timeouts have doubled.
 A range of 2,500 writes to a locked document, whose queue entries make one log entry of about 200 KB, also deposed the leader.
 Heartbeats between the frames would not help, because they must echo Raft frames that are queued behind them.
 
-**Tests.** `SlowTargetTest`, and `SlowReceiverTest`, which is expected to fail.
+**Tests.** `SlowTargetTest`, and `SlowReceiverTest`, which passes since a shard limits the new work of each poll.

@@ -104,6 +104,30 @@ Read for the log as the store, aligned rounds, collections and expiry, by a revi
 | `MonotonicVersions` accepts a tombstone with its document's version | Only for an expiration |
 | `CachedDocumentsTest`, `DiskLimiterTest`, two cases of `EmptyPartitionTest` | Their code is deleted. `DiskSchedulerTest` has the limiter's cases |
 
+## Fifth review
+
+A model that wrote none of the changes read those to existing tests and checkers for snapshots in file order, the appended conflict log,
+block compression, the bulk commands, DCP, migration and overload shedding. It read only the hunks that removed or replaced a line.
+
+| Weaker | Remainder |
+|---|---|
+| `SnapshotRateTest.convergesWithinSixtySecondsWithoutWrites` lost its expected failure, and its simulated disk reads 100 times as fast | It shows that Raft sets no rate. No test bounds the time of a real rebuild; `bench --scenario transfer` measures it |
+| `bench --scenario transfer` locks no documents | A partition without its source has no majority, so P4 has no deadline there. `bench --faults` wipes disks under locks |
+| `Linearizability` accepts `BELOW_PURGE_FLOOR` for any absent key, without comparing the floor | A needless refusal would pass the simulator. `MigratedWriteTest` checks the floor |
+
+| As strict | Reason |
+|---|---|
+| `SlowReceiverTest` lost two expected failures, and pauses the stream instead of cutting the link | It also passes with the cut |
+| `ReturnPacerTest`, `countsRepeatedChunksAgainstSnapshotRate` | Their pacers are deleted. `LeadershipReturnTest` and `repeatsChunkOnlyAfterProbeShowsItsLoss` check the replacements |
+| `StreamMemoryTest` and `QueueAdmissionTest` each lost an expected failure | Each has a new one for the case that remains, with a known issue |
+| `ClockCorrection` exempts migrated writes | `Linearizability` requires their source's timestamps |
+| `retry-storm` counts lost leaders instead of map revisions | Shedding leaderships changes the map without a failure |
+| `hot-locks` omits the probes of P4 at 70% of the saturation rate | The control has none either. They remain at 100% |
+| `KvRefusalTest` expects the refusal of an ordered client at its first document command | A DCP consumer selects the bucket without that feature |
+| `EngineContract` and `RocksDamageTest` import a partition's own snapshot | The import still replaces a different state |
+| `LargeEntryTest`, `StagedSnapshotTest`, `SnapshotBackpressureTest` and the conflict log's tests use larger or random bodies | They follow new thresholds, with the same assertions |
+| `ReleaseIT` has no damaged AOT cache; `RpcCodecTest` no lock request of release 0.2.0 | The cache is removed, and such peers are refused |
+
 ## Seeded bugs
 
 `run.sh` took any failing seed for a catch, and `follow-delayed-claim` escaped 3,000 seeds. A catch now needs a test or seed that
