@@ -80,7 +80,8 @@ final class MigrateCommand implements Runnable {
     @Override
     public void run() {
         // The client logs every connection, and a stack trace for each attempt to reach a failed node.
-        System.setProperty("org.slf4j.simpleLogger.log.com.couchbase", "error");
+        // Its failures arrive as exceptions.
+        System.setProperty("org.slf4j.simpleLogger.log.com.couchbase", "off");
         String password = System.getenv(PASSWORD_VARIABLE);
         if (password == null || password.isEmpty()) {
             throw new IllegalArgumentException(

@@ -93,6 +93,16 @@ class DocumentStreamTest {
     }
 
     @Test
+    void refusesPositionBeyondForkAlthoughNewBranchHasPassedIt() {
+        var branches = List.of(new FailoverLog.Branch(2, 50), new FailoverLog.Branch(1, 0));
+        var log = new FailoverLog(branches, 1, 90, 0);
+
+        assertThat(new Position(1, 50, 50, 50).canResume(log, true)).isTrue();
+        assertThat(new Position(1, 51, 51, 51).canResume(log, true)).isFalse();
+        assertThat(new Position(3, 10, 10, 10).canResume(log, true)).isFalse();
+    }
+
+    @Test
     void deliversRetainedDeleteAfterItsPurge() {
         east.putDocument(KEY, "a");
         east.deleteDocument(KEY);
