@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Loads documents that all expire in the same second, which comes 20 s into the measured part of a run of `twinsite bench`.
-# Prints that run's windows, and the number of documents during the sweep.
+# Prints that run's windows, and the expirations that all nodes have counted during the sweep.
 #
 #   mass-expiry.sh [DOCUMENT_COUNT [RATE [UP_OPTION...]]]
 # shellcheck source=benchmarks/common.sh
@@ -14,15 +14,17 @@ format_time() {
   date --utc --date "@$1" +%FT%TZ
 }
 
-count_documents() {
-  # The exit status of `status` reports alerts.
-  { bin/twinsite status --json || true; } | jq '[.sites[].document_count] | add'
+# Document counts omit an expired document before it is swept.
+count_expirations() {
+  jq --raw-output '"user = \"\(.username):\(.password)\"", "url = \(.sites[].nodes[].http_url)/metrics"' \
+    "$TWINSITE_DIRECTORY/cluster.json" | curl --config - --silent --show-error --fail |
+    awk '/^twinsite_store_documents_expired_total/ { total += $NF } END { printf "%d", total }'
 }
 
 measure_sweep() {
   sleep $((expiry_time - 3 - EPOCHSECONDS))
   while ((EPOCHSECONDS < expiry_time + SAMPLED_SECONDS)); do
-    echo "documents_at_both_sites=$(count_documents) seconds_since_expiry=$((EPOCHSECONDS - expiry_time))"
+    echo "expirations_at_both_sites=$(count_expirations) seconds_since_expiry=$((EPOCHSECONDS - expiry_time))"
     sleep 1
   done
 }

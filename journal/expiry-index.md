@@ -43,7 +43,11 @@ apply whatever that produces. Requests expire their own documents, so the sweep 
 580/s per node at 48 nodes, and `SweepRate` allows 4,000/s per shard. A fixed rate would fall behind a workload of new expiring
 documents, so each such document adds two items, for its expiry and its purge.
 
-Not measured: 100 million documents, records that are not in the page cache, and the purge of that many tombstones.
+A node's share of 100 million is 6.25 million. With that many due in one second (`mass-expiry.sh 6250000 2000 --shards 2`, one
+run, load average over 100), the write p99 was 27 and 18 ms in the two windows before, and 22, 16 and 19 ms in the 30 s after. No
+request failed. The run ended before the sweep could, and did not sample its rate.
+
+Not measured: a whole sweep of that size, records that are not in the page cache, and the purge of that many tombstones.
 
 ## Other decisions
 
