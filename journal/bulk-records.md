@@ -5,7 +5,9 @@
 In 0.3.0, `backup create`, `backup restore`, `export` and `load` each needed 15 to 23 CPU-hours in one process for 1.5 billion
 documents, and `verify` took 4.6 minutes per 17 million cold ones. The profiles below are of `benchmarks/bulk-costs.sh` with
 1 KB documents, 2 x 3 nodes and 64 partitions, on a machine with a load average of 60 to 100. They are in µs per document, one run
-each of 0.6 to 2 million documents. The JIT compilers' part falls with that number, so trust the shares more than the sums. [Performance](../docs/performance.md#bulk-operations) has the comparison with 0.3.0.
+each of 0.6 to 2 million documents. The JIT compilers' part falls with that number, so trust the shares more than the sums. The effects in the tables compare such runs, and overstate the gains.
+[The comparison with 0.3.0 at equal sizes](../docs/performance.md#bulk-operations) **missed every goal**: 5 times for `verify` and
+`backup create`, and 3 times for the others. It found no gain for `load` and restores. 0.3.0 reads no key before it writes it.
 
 | Job, before | Where the time went |
 |---|---|
@@ -76,7 +78,7 @@ The nodes went from 47 to 9.4. Cold, six nodes read 3,227 MB for 1.5 million doc
 | A fenced put takes the small-write path | Within the noise at the nodes |
 | The command starts its writes every 2 ms on its event loop, and finds line ends with `String.indexOf` | Its profile without the compilers went from 17 to 13 |
 | A restore takes the baseline for [unanswered writes](load-abandoned-attempts.md) from its scan | One request per document instead of two |
-| A restore's plan decompresses nothing for an absent document | With the row above, the command went from 51 to 21, and the nodes from 89 to 48 |
+| A restore's plan decompresses nothing for an absent document | With the row above, the command went from 51 to 21 and the nodes from 89 to 48, but the second run was 2.5 times as long |
 
 What remains at the nodes is the write path: compression once, and six log appends and index insertions. Not built:
 
