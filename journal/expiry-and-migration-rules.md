@@ -69,6 +69,9 @@ In the simulator, one seed in 13 has migrated writes from 20 ms to 30 days old, 
 ### Changes at the source that are no writes
 
 An import or an expiration gives the source's document a new CAS, so its copy beat an application's earlier write at the target. The import was
-reproduced; Couchbase's expiration was found by reading. An expiration is now dated just after the source's last write. Skipping it would keep an older
-copy whenever DCP had omitted the write in between. An import cannot be told from a write without marking copies in the record format, so
-applications may not write at the target until the source's importers have stopped.
+reproduced; Couchbase's expiration was found by reading. A Twinsite source is now dated by its revision, which neither changes. The winner of a tie has one more, so a write
+exactly 1 ns after a tie, which needs a version ahead of the clock, is skipped.
+
+Couchbase's expiration is dated just after the source's last write, once a safe switch has been reported. Doing so from the start failed: a run without its
+checkpoint knew no last write, and kept an older copy for ever. Skipping expirations has the same fault. Couchbase's import cannot be told from a write
+without marking copies in the record format, so applications may not write at the target until its importers have stopped.

@@ -155,7 +155,7 @@ final class ChangeCopier implements DatabaseChangeListener {
         var collection = CollectionName.of(
                 change.getCollection().scope().name(), change.getCollection().name());
         Key key = Key.of(collection, change.getKey());
-        long timestamp = offsets.selectTimestamp(change.getCas(), isExpiration(change));
+        long timestamp = offsets.selectTimestamp(change.getCas(), change.getRevision(), isExpiration(change));
         if (!(change instanceof Mutation mutation)) {
             return KvRequest.ofMigration(key, null, timestamp);
         }

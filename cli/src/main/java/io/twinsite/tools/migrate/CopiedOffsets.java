@@ -13,10 +13,14 @@ import java.util.TreeSet;
 
 /** Tracks up to where each source partition is copied, although copies complete in any order. Thread-safe. */
 final class CopiedOffsets {
+    /** Couchbase's revisions are 48-bit counters. Twinsite's are the timestamps of its versions. */
+    private static final long MIN_TIMESTAMP_REVISION = 1L << 48;
+
     private final String sourceBucket;
     private final Map<Integer, PartitionState> partitions = new HashMap<>();
     private final Set<Integer> rolledBackPartitions;
     private long lastWriteCas;
+    private boolean wasSafe;
 
     private static final class PartitionState {
         final Queue<PendingChange> pendingChanges = new ArrayDeque<>();
@@ -35,6 +39,7 @@ final class CopiedOffsets {
     CopiedOffsets(MigrationCheckpoint checkpoint) {
         sourceBucket = checkpoint.sourceBucket();
         lastWriteCas = checkpoint.lastWriteCas();
+        wasSafe = checkpoint.wasSafe();
         rolledBackPartitions = new TreeSet<>(checkpoint.rolledBackPartitions());
         checkpoint.offsets().forEach((partition, offset) -> getState(partition).copiedOffset = offset.toStreamOffset());
     }
@@ -48,15 +53,23 @@ final class CopiedOffsets {
     }
 
     /**
-     * Returns the timestamp of the copy of a change with {@code cas}. Couchbase gives an expiration a new CAS, although no
-     * application wrote. It is dated just after the source's last write, so it removes a copy but no write after the switch.
+     * Returns the timestamp of a change's copy. An import or an expiration has a new CAS although no application wrote,
+     * and must not beat a write at the target. Couchbase does not tell which version expired, so from the switch on its
+     * expiration is dated just after the source's last write.
      */
-    synchronized long selectTimestamp(long cas, boolean isExpiration) {
+    synchronized long selectTimestamp(long cas, long revision, boolean isExpiration) {
+        if (revision >= MIN_TIMESTAMP_REVISION) {
+            return isExpiration ? revision + 1 : revision;
+        }
         if (isExpiration) {
-            return Math.min(cas, lastWriteCas + 1);
+            return wasSafe ? Math.min(cas, lastWriteCas + 1) : cas;
         }
         lastWriteCas = Math.max(lastWriteCas, cas);
         return cas;
+    }
+
+    synchronized void recordSafeSwitch() {
+        wasSafe = true;
     }
 
     /** Forgets the partition's offset and its pending changes. */
@@ -86,7 +99,8 @@ final class CopiedOffsets {
                 offsets,
                 List.copyOf(rolledBackPartitions),
                 List.of(),
-                lastWriteCas);
+                lastWriteCas,
+                wasSafe);
     }
 
     private synchronized void markCopied(PartitionState state, PendingChange change) {

@@ -92,14 +92,19 @@ public final class Migration implements AutoCloseable {
         Long remainingCount = end == null ? null : recordSourceEnd(end);
         MigrationCheckpoint checkpoint = offsets.createCheckpoint();
         List<String> cursors = targetHistory.tryAdvanceCursors();
+        State state = end == null
+                ? State.SOURCE_UNREACHABLE
+                : cursors == null ? State.TARGET_UNREACHABLE : judgeState(checkpoint);
+        if (state == State.SAFE_TO_SWITCH && !checkpoint.wasSafe()) {
+            offsets.recordSafeSwitch();
+            checkpoint = checkpoint.withSafeSwitch();
+        }
         if (cursors != null) {
             checkpoint.withTargetCursors(cursors).writeFile(settings.checkpointFile());
         }
         copier.requireNoFailure();
         return new MigrationStatus(
-                end == null
-                        ? State.SOURCE_UNREACHABLE
-                        : cursors == null ? State.TARGET_UNREACHABLE : judgeState(checkpoint),
+                state,
                 copier.getCopiedCount(),
                 copier.getSkippedCount(),
                 remainingCount,

@@ -21,6 +21,7 @@ import java.util.Objects;
  * @param offsets by source partition; the others start at their beginning
  * @param targetCursors positions in the target's change feed that follow those commits
  * @param lastWriteCas the highest CAS of the source's changes other than expirations
+ * @param wasSafe whether a safe switch has been reported, after which applications may write at the target
  */
 record MigrationCheckpoint(
         int formatVersion,
@@ -28,7 +29,8 @@ record MigrationCheckpoint(
         Map<Integer, Offset> offsets,
         List<Integer> rolledBackPartitions,
         List<String> targetCursors,
-        @DecimalString long lastWriteCas) {
+        @DecimalString long lastWriteCas,
+        boolean wasSafe) {
     static final int FORMAT_VERSION = 1;
 
     record Offset(@DecimalString long uuid, long sequence, long snapshotStart, long snapshotEnd, long manifestId) {
@@ -49,7 +51,7 @@ record MigrationCheckpoint(
     /** Returns an empty checkpoint if there is no file. Throws for any other content, so that the file is not overwritten. */
     static MigrationCheckpoint readFile(Path file, String sourceBucket) {
         if (!Files.exists(file)) {
-            return new MigrationCheckpoint(FORMAT_VERSION, sourceBucket, Map.of(), List.of(), List.of(), 0);
+            return new MigrationCheckpoint(FORMAT_VERSION, sourceBucket, Map.of(), List.of(), List.of(), 0, false);
         }
         String message = "not a migration's checkpoint for source_bucket=%s; delete it to start again: file=%s"
                 .formatted(sourceBucket, file);
@@ -68,7 +70,18 @@ record MigrationCheckpoint(
 
     MigrationCheckpoint withTargetCursors(List<String> cursors) {
         return new MigrationCheckpoint(
-                formatVersion, sourceBucket, offsets, rolledBackPartitions, cursors, lastWriteCas);
+                formatVersion, sourceBucket, offsets, rolledBackPartitions, cursors, lastWriteCas, wasSafe);
+    }
+
+    MigrationCheckpoint withSafeSwitch() {
+        return new MigrationCheckpoint(
+                formatVersion,
+                sourceBucket,
+                offsets,
+                rolledBackPartitions,
+                targetCursors,
+                lastWriteCas,
+                /* wasSafe= */ true);
     }
 
     void writeFile(Path file) {

@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CopiedOffsetsTest {
     private static final String BUCKET = "shipments";
 
-    private final CopiedOffsets offsets = new CopiedOffsets(
-            new MigrationCheckpoint(MigrationCheckpoint.FORMAT_VERSION, BUCKET, Map.of(), List.of(), List.of(), 0));
+    private final CopiedOffsets offsets = new CopiedOffsets(new MigrationCheckpoint(
+            MigrationCheckpoint.FORMAT_VERSION, BUCKET, Map.of(), List.of(), List.of(), 0, false));
 
     @TempDir
     Path directory;
@@ -47,14 +47,24 @@ class CopiedOffsetsTest {
     }
 
     @Test
-    void datesExpirationJustAfterLastWriteAlsoAfterRestart() {
-        assertThat(offsets.selectTimestamp(70, false)).isEqualTo(70);
-        assertThat(offsets.selectTimestamp(50, false)).isEqualTo(50);
+    void datesCouchbaseExpirationJustAfterLastWriteOnlyFromSafeSwitchOn() {
+        assertThat(offsets.selectTimestamp(40, 2, true)).isEqualTo(40);
+        assertThat(offsets.selectTimestamp(70, 1, false)).isEqualTo(70);
+        assertThat(offsets.selectTimestamp(50, 1, false)).isEqualTo(50);
+        offsets.recordSafeSwitch();
 
         CopiedOffsets restarted = saveAndReload();
 
-        assertThat(restarted.selectTimestamp(900, true)).isEqualTo(71);
-        assertThat(restarted.selectTimestamp(60, true)).isEqualTo(60);
+        assertThat(restarted.selectTimestamp(900, 2, true)).isEqualTo(71);
+        assertThat(restarted.selectTimestamp(60, 2, true)).isEqualTo(60);
+    }
+
+    @Test
+    void datesTwinsiteChangeByItsVersion() {
+        long timestamp = 1_700_000_000_000_000_000L;
+
+        assertThat(offsets.selectTimestamp(timestamp + 900, timestamp, false)).isEqualTo(timestamp);
+        assertThat(offsets.selectTimestamp(timestamp + 900, timestamp, true)).isEqualTo(timestamp + 1);
     }
 
     @ParameterizedTest

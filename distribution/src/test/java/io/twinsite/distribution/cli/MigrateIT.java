@@ -61,6 +61,9 @@ class MigrateIT {
             migration.destroyForcibly().waitFor();
         }
         writeKeys("3");
+        SOURCE.getClient("east")
+                .fetchBytes(ApiRequest.put(ApiPaths.ATTRIBUTE, "replaced", "_import")
+                        .setBody("1"));
         SOURCE.getClient("east").fetchBytes(ApiRequest.delete(ApiPaths.DOCUMENT, "deleted-at-source"));
         TARGET.getLink().healLink();
         TARGET.startNodes("east-2");
@@ -69,7 +72,7 @@ class MigrateIT {
                 Commands.runCommand(createCommand("--until-safe")).assertSuccess();
 
         assertThat(result.stdout().lines().toList().getLast())
-                .startsWith((KEY_COUNT + 1) + " copied, 0 skipped, 0 remaining")
+                .startsWith((KEY_COUNT + 1) + " copied, 1 skipped, 0 remaining")
                 .endsWith("safe to switch");
         for (int index = 0; index < KEY_COUNT; index++) {
             TARGET.assertDocument("west", "key-" + index, "3");

@@ -11,6 +11,7 @@ import io.twinsite.model.CollectionName;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
+import io.twinsite.model.Site;
 import io.twinsite.partition.feed.DocumentStream.Item;
 import io.twinsite.partition.feed.DocumentStream.Page;
 import io.twinsite.partition.feed.DocumentStream.Position;
@@ -159,11 +160,16 @@ final class DcpEncoder {
                 hasAttributes ? prependAttributes(document, body) : body);
     }
 
-    /** The revision is the version's timestamp, so an import or an expiration repeats it. */
+    /**
+     * The revision is the version's timestamp, so an import or an expiration repeats it. The winner of a tie gets one more
+     * than the loser, which the stream may have carried.
+     */
     private static ByteBuffer startExtras(int sizeBytes, Item item) {
+        DocumentMetadata metadata = item.document().metadata();
+        boolean hasWonTie = metadata.site() == Site.WEST && metadata.vector().east() == metadata.timestamp();
         return ByteBuffer.allocate(sizeBytes)
                 .putLong(item.sequence())
-                .putLong(item.document().metadata().timestamp());
+                .putLong(metadata.timestamp() + (hasWonTie ? 1 : 0));
     }
 
     private byte[] encodeKey(Document document, CollectionManifest manifest) {
