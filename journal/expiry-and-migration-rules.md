@@ -69,8 +69,9 @@ In the simulator, one seed in 13 has migrated writes from 20 ms to 30 days old, 
 ### Changes at the source that are no writes
 
 An import or an expiration gives the source's document a new CAS, so its copy beat an application's earlier write at the target. The import was
-reproduced; Couchbase's expiration was found by reading. A Twinsite source is now dated by its revision, which neither changes. The winner of a tie has one more, so a write
-exactly 1 ns after a tie, which needs a version ahead of the clock, is skipped.
+reproduced; Couchbase's expiration was found by reading. A Twinsite source is now dated by its revision, which neither changes. The winner of a tie has one more, and so shares
+it with a write 1 ns later. That lost the last write to a document that was dated 5 s ahead. A CAS within 65,536 ns of the revision is therefore used instead.
+The write is still skipped if the source has raised that document's CAS by more, as it does after a restart without its link.
 
 Couchbase's expiration is dated just after the source's last write, once a safe switch has been reported. Doing so from the start failed: a run without its
 checkpoint knew no last write, and kept an older copy for ever. Skipping expirations has the same fault. Couchbase's import cannot be told from a write

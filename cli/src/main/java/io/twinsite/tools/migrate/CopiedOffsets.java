@@ -16,6 +16,9 @@ final class CopiedOffsets {
     /** Couchbase's revisions are 48-bit counters. Twinsite's are the timestamps of its versions. */
     private static final long MIN_TIMESTAMP_REVISION = 1L << 48;
 
+    /** A CAS that exceeds its revision by less has counted upward from a timestamp, and does not come from the clock. */
+    private static final long MAX_CAS_INCREMENT = 1 << 16;
+
     private final String sourceBucket;
     private final Map<Integer, PartitionState> partitions = new HashMap<>();
     private final Set<Integer> rolledBackPartitions;
@@ -59,6 +62,10 @@ final class CopiedOffsets {
      */
     synchronized long selectTimestamp(long cas, long revision, boolean isExpiration) {
         if (revision >= MIN_TIMESTAMP_REVISION) {
+            // The winner of a tie and the next write can share a revision, but not a CAS.
+            if (cas - revision < MAX_CAS_INCREMENT) {
+                return cas;
+            }
             return isExpiration ? revision + 1 : revision;
         }
         if (isExpiration) {

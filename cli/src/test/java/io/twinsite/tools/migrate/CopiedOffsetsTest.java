@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.couchbase.client.dcp.highlevel.SnapshotMarker;
 import com.couchbase.client.dcp.highlevel.StreamOffset;
+import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,9 +63,34 @@ class CopiedOffsetsTest {
     @Test
     void datesTwinsiteChangeByItsVersion() {
         long timestamp = 1_700_000_000_000_000_000L;
+        long importCas = timestamp + 1_000_000;
 
-        assertThat(offsets.selectTimestamp(timestamp + 900, timestamp, false)).isEqualTo(timestamp);
-        assertThat(offsets.selectTimestamp(timestamp + 900, timestamp, true)).isEqualTo(timestamp + 1);
+        assertThat(offsets.selectTimestamp(importCas, timestamp, false)).isEqualTo(timestamp);
+        assertThat(offsets.selectTimestamp(importCas, timestamp, true)).isEqualTo(timestamp + 1);
+    }
+
+    @Test
+    void datesWriteAfterTieOfFutureDatedDocumentAboveWinner() {
+        long timestamp = 1_700_000_000_000_000_000L;
+
+        long loserTimestamp = offsets.selectTimestamp(timestamp, timestamp, false);
+        long winnerTimestamp = offsets.selectTimestamp(timestamp + 1, timestamp + 1, false);
+        long nextTimestamp = offsets.selectTimestamp(timestamp + 2, timestamp + 1, false);
+
+        assertThat(winnerTimestamp).isStrictlyBetween(loserTimestamp, nextTimestamp);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "timestamp after the tie")
+    void datesWriteAfterTieAboveWinnerAlthoughSourceHasRaisedCas() {
+        long timestamp = 1_700_000_000_000_000_000L;
+        long raisedCas = timestamp + 5_000_000_000L;
+
+        long winnerTimestamp = offsets.selectTimestamp(raisedCas, timestamp, false);
+
+        assertThat(offsets.selectTimestamp(raisedCas + 1, timestamp, false))
+                .as("timestamp after the tie")
+                .isGreaterThan(winnerTimestamp);
     }
 
     @ParameterizedTest
