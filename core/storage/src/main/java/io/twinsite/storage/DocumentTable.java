@@ -30,6 +30,11 @@ public interface DocumentTable {
         return false;
     }
 
+    /** Like {@link #tryReadCachedMetadata}, even if the document's records are damaged. */
+    default boolean tryReadVersionState(Key key, MetadataView target) {
+        return false;
+    }
+
     /** Loads the index slots of {@code key} into the processor's cache, and returns an arbitrary value. */
     default long loadIndexSlots(Key key) {
         return 0;

@@ -262,6 +262,22 @@ class RecordRepairTest {
         waitForRepairWithoutLoss(follower);
     }
 
+    /** A snapshot with the document as lost would overwrite that replica's copy. */
+    @Test
+    void takesMetadataFromReplicaThatCannotCatchUp() {
+        scenario.cutLink();
+        var leader = getLeader();
+        var laggingNode = listReplicas().getLast().node();
+        cluster.setFrameFilter((target, kind) -> target.equals(laggingNode.getId()) && kind == FrameKind.RAFT);
+        IntStream.range(0, 20).forEach(index -> scenario.putDocument(EAST, index));
+
+        flipBits(eastNodes.stream().filter(node -> node != laggingNode).toList(), KEY_TEXT);
+
+        assertThat(leader.hasIntactDocuments()).isFalse();
+        waitForRepairWithoutLoss(leader);
+        assertThat(readBody(EAST)).isEqualTo(BODY);
+    }
+
     @Test
     void endsLossWhenMetadataIsRestoredAndBodyIsNotYetRequested() {
         long position = ScanOrder.getPosition(KEY);

@@ -5,6 +5,7 @@ import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
 import io.twinsite.model.Key;
+import io.twinsite.model.MetadataView;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.Version;
 import io.twinsite.partition.dictionary.RawCopies;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A version identifies its content at both sites. Damaged metadata has no version, so the log identifies it: every
  * entry that changes a document replaces its record, so a record that was current at two applied indexes equals that of
  * any replica of the same history at an index between them. The same holds for the local attributes in a record
- * from which later writes inherit them.
+ * from which later writes inherit them. The copy of a replica that is behind is identical if it has the version state
+ * that the index holds. That replica may be unable to catch up before the repair, because a snapshot needs the record.
  */
 public final class RecordRepair implements LostDocuments.Loss {
     private static final int BACKLOG_BYTES_PER_ROUND = 1 << 20;
@@ -199,9 +201,10 @@ public final class RecordRepair implements LostDocuments.Loss {
         if (isSameHistory
                 && copy.recoveryEpoch() == records.getRecoveryEpoch()
                 && firstIndex > 0
-                && copy.appliedIndex() >= firstIndex
                 && key != null
                 && copy.metadataByKey().containsKey(key)
+                && (copy.appliedIndex() >= firstIndex
+                        || matchesVersionState(key, copy.metadataByKey().get(key)))
                 && (earlyCopy == null || copy.appliedIndex() < earlyCopy.appliedIndex())) {
             earlyCopy = copy;
         }
@@ -226,6 +229,22 @@ public final class RecordRepair implements LostDocuments.Loss {
         if (damaged != null && documents.computeFingerprint(candidate) == damaged.fingerprint()) {
             key = candidate;
         }
+    }
+
+    // Every change of a document raises its CAS or its vector.
+    private boolean matchesVersionState(Key copyKey, DocumentMetadata copy) {
+        var view = new MetadataView();
+        if (!documents.tryReadVersionState(copyKey, view)) {
+            return false;
+        }
+        if (view.deleted()) {
+            view.setLocalAttributes(Attributes.EMPTY);
+        }
+        DocumentMetadata indexed = view.toMetadata();
+        return indexed.version().equals(copy.version())
+                && indexed.vector().equals(copy.vector())
+                && indexed.cas() == copy.cas()
+                && indexed.deleted() == copy.deleted();
     }
 
     // The other site cannot name a document that it has not received.

@@ -215,6 +215,11 @@ final class SegmentBackend implements DocumentBackend {
         }
 
         @Override
+        public boolean tryReadVersionState(Key key, MetadataView target) {
+            return getIndex().tryReadVersionState(ScanOrder.getPosition(key), computeFingerprint(key), target);
+        }
+
+        @Override
         public long getExpiryMillis(Key key) {
             return getIndex().getExpiryMillis(ScanOrder.getPosition(key), computeFingerprint(key));
         }
