@@ -1,4 +1,4 @@
-# Rebuilding a node at the speed of its disks
+# Rebuilding a node
 
 ## Problem
 
@@ -46,6 +46,21 @@ with its document count, and the receiver sizes the slices first.
 | Without load, from uncached files, MB/s | 69 | 190 |
 | The sources' CPU seconds for that | 29 | 10 |
 
+2 x 3 nodes on one AMD EPYC with 32 cores and one disk, 64 partitions and 3.6 million documents, or 1.2 GB per node; three alternating runs. The rate is that of the
+receiver's sockets, from 2% to 98% of the bytes. The host withheld CPU time in all but the last pair, most in the first.
+
+| A wiped node | 0.3.0 | e5a0b1bd |
+|---|--:|--:|
+| Without load, from uncached files, MB/s | 77, 67, 71 | 270, 327, 330 |
+| At 10,000 writes/s per site, MB/s | 108, 83, 80 | 227, 301, 277 |
+| Seconds from its start until it is ready, under that load | 16, 20, 19 | 13, 8, 8 |
+| The clients' p99 before the transfer, ms | 79, 4, 4 | 15, 7, 7 |
+| And during it | 96, 23, 27 | 115, 131, 17 |
+| The sources' CPU seconds, without load | 60, 62, 57 | 14, 13, 13 |
+
+The medians are 4.6 and 3.3 times those of 0.3.0, **short of the fivefold target**, and the p99 misses twice its normal value. A transfer took about 4 s, in a JVM that had
+just started; a larger node was not measured. Leaderships returned to the node during its transfer. Counting snapshots as its catch-up would delay that, and was not measured.
+
 The steps were not measured apart. With the rate limit still in place, the first could not have shown its gain.
 
 ## An empty disk became faster than a current one
@@ -57,7 +72,8 @@ The difference was the start: 64 threads loaded the index, all in code that was 
 |---|--:|--:|--:|--:|--:|
 | Loading the index, s; two runs on a busy machine with 32 cores | 2.4, 2.9 | 1.2, 1.2 | 0.8, 0.8 | 0.8, 1.7 | 1.2, 1.2 |
 
-A start now uses eight threads for its first second, and then two per CPU.
+A start now uses eight threads for its first second, and then two per CPU. On the 32-core machine of the comparison, the returning node then took 0.7, 0.9 and 1.0 times as long as the wiped one.
+One run at a load average of 118 gave 1.3.
 
 ## What stands in the way
 
