@@ -8,3 +8,6 @@
 
 One 32-core machine has neither the cores for these rates nor 96 nodes' packets, peers and stragglers, and a 2 x 3 slice has no spare leaders or racks.
 The cluster has the size and the method of 0.3.0's run, so that the tables can be compared.
+
+A 2 x 3 slice with the same documents and rate per node runs first. It shows whether 25 million documents and their log fit a node's 24 GB disk, and how a
+node with that much data returns after 3 minutes and from an empty disk. One machine cannot hold those six copies.
