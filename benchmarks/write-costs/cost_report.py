@@ -14,6 +14,7 @@ BACKGROUND_THREAD_PATTERN = re.compile(r"engine-gc|engine-reclaim|rocksdb|ForkJo
 PAUSE_PATTERN = re.compile(r"^\[(\d+)ms\].* Pause (\w+).* ([\d.]+)ms$", re.MULTILINE)
 PERCENTILES = {"p50": 0.5, "p99": 0.99, "p99.9": 0.999}
 MIN_PRINTED_SHARE = 0.01
+MAX_PRINTED_VIOLATION_COUNT = 5
 WINDOW_SECONDS = 10
 FAILURE_KINDS = ("refused", "indeterminate", "unsent")
 
@@ -196,7 +197,7 @@ def print_table(title: str, rows: Json) -> None:
 
 
 def print_report(report: Json) -> None:
-    print(f"== {report['name']}: {len(report['violations'])} violations", *report["violations"], sep="\n")
+    print(f"== {report['name']}: {len(report['violations'])} violations", *report["violations"][:MAX_PRINTED_VIOLATION_COUNT], sep="\n")
     for title in ("run", "per_write"):
         print_table(title, {name: {"": value} for name, value in report[title].items()})
     for title in (
