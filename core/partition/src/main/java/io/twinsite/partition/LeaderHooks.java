@@ -54,6 +54,9 @@ public interface LeaderHooks {
     /** Is called within the entry that lowers the hybrid clock to {@code timestamp}. */
     void onClockReturned(long timestamp);
 
+    /** Is called within the entry of a migrated write, before its mutation. */
+    void onMigratedWrite();
+
     void onFollowerRecovered();
 
     /** Answers the waiting requests at the end of the leadership. */

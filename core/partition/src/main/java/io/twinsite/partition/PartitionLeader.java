@@ -105,7 +105,8 @@ final class PartitionLeader {
                 conflicts,
                 new BodyEncoder(context, dictionaries),
                 damageCheck::isLost,
-                hooks::onImport);
+                hooks::onImport,
+                hooks::onMigratedWrite);
         transformer = localWriter.getTransformer();
         var resolver = new MutationResolver(state, documents, clock, conflicts, merge, hooks::createMergeRules);
         expirer = new DocumentExpirer(state, documents);

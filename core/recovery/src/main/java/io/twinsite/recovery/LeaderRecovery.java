@@ -193,6 +193,11 @@ public final class LeaderRecovery implements LeaderHooks {
     }
 
     @Override
+    public void onMigratedWrite() {
+        clockHistory.recordMigratedWrite();
+    }
+
+    @Override
     public void onFollowerRecovered() {
         identity.logVerification();
     }

@@ -48,6 +48,7 @@ public final class LocalWriter {
     private final BodyEncoder bodyEncoder;
     private final Predicate<Key> isLost;
     private final Runnable importListener;
+    private final Runnable migrationListener;
     private final BodyTransformer transformer;
     private final ContentView smallContent = new ContentView();
     private final MetadataView cachedMetadata = new MetadataView();
@@ -56,7 +57,7 @@ public final class LocalWriter {
 
     /**
      * {@code isLost} tests whether a document is damaged and has no intact copy. {@code importListener} runs within the
-     * entry of each import, and writes no document.
+     * entry of each import, and {@code migrationListener} within that of each migrated write. Neither writes a document.
      */
     public LocalWriter(
             LeaderState state,
@@ -65,7 +66,8 @@ public final class LocalWriter {
             ConflictWriter conflicts,
             BodyEncoder bodyEncoder,
             Predicate<Key> isLost,
-            Runnable importListener) {
+            Runnable importListener,
+            Runnable migrationListener) {
         this.state = state;
         this.documents = documents;
         this.clock = clock;
@@ -73,6 +75,7 @@ public final class LocalWriter {
         this.bodyEncoder = bodyEncoder;
         this.isLost = isLost;
         this.importListener = importListener;
+        this.migrationListener = migrationListener;
         this.transformer = new BodyTransformer(state, documents);
     }
 
@@ -105,6 +108,7 @@ public final class LocalWriter {
                 return Failures.ofBelowPurgeFloor(key, write.condition().cas(), floor);
             }
             timestamp = Math.max(write.condition().cas(), floor + 1);
+            migrationListener.run();
         } else {
             timestamp = selectTimestamp(current, arrivalTimestamp, isInherited);
         }

@@ -75,6 +75,9 @@ final class HealthyReplicaHooks implements ReplicaHooks {
         public void onClockReturned(long timestamp) {}
 
         @Override
+        public void onMigratedWrite() {}
+
+        @Override
         public void onFollowerRecovered() {}
 
         @Override

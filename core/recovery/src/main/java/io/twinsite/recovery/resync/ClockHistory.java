@@ -26,6 +26,11 @@ public final class ClockHistory {
         sendReturnId(MergeControl.CLOCK_RETURN, HeaderField.CLOCK_RETURN_ID);
     }
 
+    /** A migrated write is dated in the past, so it counts as a return. Call it before the write's mutation. */
+    public void recordMigratedWrite() {
+        recordReturn(state.getContext().getWallNanos());
+    }
+
     /** Must precede this side's documents in a merge. */
     void sendHistory() {
         sendReturnId(MergeControl.CLOCK_RETURN, HeaderField.CLOCK_RETURN_ID);

@@ -1,5 +1,6 @@
 package io.twinsite.shard.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.model.Key;
@@ -81,6 +82,27 @@ class RestoredSiteTest {
             restored.failOver();
             pair.advanceTime(Duration.ofSeconds(1));
         }
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
+    }
+
+    @Test
+    void recordsForgottenMigratedWriteThatIsDatedBeforeBackup() {
+        long sourceTimestamp = restored.getWallNanos() - Duration.ofHours(1).toNanos();
+        restored.writeDocument("retained", "old");
+        pair.waitUntilConverged();
+        Backup backup = restored.createBackup();
+        restored.submitRequest(new Request.Write(
+                Key.of("pallet"),
+                new Update.Put(0, "forgotten".getBytes(UTF_8)),
+                Condition.ofMigration(sourceTimestamp, /* overridesPurges= */ false)));
+        pair.advanceTime(Duration.ofSeconds(1));
+        pair.waitUntilConverged();
+
+        pair.setLinkStalled(true);
+        restored.restoreBackup(backup);
+        restored.writeDocument("pallet", "new");
         pair.waitUntilConverged();
 
         assertThat(pair.describeConflicts()).containsExactly("RECOVERY forgotten");
