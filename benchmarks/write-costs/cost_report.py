@@ -197,7 +197,11 @@ def print_table(title: str, rows: Json) -> None:
 
 
 def print_report(report: Json) -> None:
-    print(f"== {report['name']}: {len(report['violations'])} violations", *report["violations"][:MAX_PRINTED_VIOLATION_COUNT], sep="\n")
+    print(
+        f"== {report['name']}: {len(report['violations'])} violations",
+        *report["violations"][:MAX_PRINTED_VIOLATION_COUNT],
+        sep="\n",
+    )
     for title in ("run", "per_write"):
         print_table(title, {name: {"": value} for name, value in report[title].items()})
     for title in (

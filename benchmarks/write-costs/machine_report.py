@@ -89,10 +89,14 @@ def measure_restarts(processes: list[tuple[str, list[Json]]], run: Json, leaders
 
 
 def measure_replay(samples_by_node: list[list[Json]], heal_time: float) -> Json:
-    """Returns the seconds from `heal_time` until each node has sent 99% of its largest backlog."""
+    """Returns the seconds from `heal_time` until each node has sent 99% of the largest backlog that it had before."""
     backlogs, delays = [], []
     for samples in samples_by_node:
-        peak = max(samples, key=lambda sample: sample["metrics"].get("replication_backlog_mutations", 0))
+        peak = max(
+            (sample for sample in samples if sample["time"] <= heal_time),
+            default={"metrics": {}},
+            key=lambda sample: sample["metrics"].get("replication_backlog_mutations", 0),
+        )
         if peak["metrics"].get("replication_lag_seconds", 0) >= MIN_REPLAY_LAG_SECONDS:
             backlogs.append(peak["metrics"]["replication_backlog_mutations"])
             delays.append(
@@ -109,11 +113,15 @@ def measure_replay(samples_by_node: list[list[Json]], heal_time: float) -> Json:
 
 def summarize_machines(directory: Path, run: Json, heal_time: float | None) -> Json:
     """Returns the tables of one run. They are empty if its nodes shared a machine."""
+    # A phase can end after the run.
     processes = [
-        (name, [sample for sample in samples if run["start_time"] <= sample["time"] <= run["end_time"]])
+        (name, [sample for sample in samples if sample["time"] >= run["start_time"]])
         for name, samples in read_processes(directory)
     ]
-    answered = [(name, [sample for sample in samples if sample["metrics"]]) for name, samples in processes]
+    answered = [
+        (name, [sample for sample in samples if sample["metrics"] and sample["time"] <= run["end_time"]])
+        for name, samples in processes
+    ]
     # A restarted node is represented by its last process.
     answered.sort(key=lambda process: process[1][0]["time"] if process[1] else 0)
     samples_by_node = {name: samples for name, samples in answered if len(samples) > 1}
@@ -123,7 +131,7 @@ def summarize_machines(directory: Path, run: Json, heal_time: float | None) -> J
     slowest_names = sorted(rows, key=lambda name: -rows[name]["write_ms"])[:SLOWEST_NODE_COUNT]
     phases = measure_restarts(processes, run, mean(row["leaders"] for row in rows.values()))
     if heal_time is not None and run["start_time"] <= heal_time <= run["end_time"]:
-        phases |= measure_replay(list(samples_by_node.values()), heal_time)
+        phases |= measure_replay([samples for _, samples in processes], heal_time)
     return {
         "machines": {
             column: summarize_values([row[column] for row in rows.values()]) for column in rows[slowest_names[0]]
