@@ -67,5 +67,5 @@ clients whose requests took seconds. At 600,000, no node's queue took over 1 s t
 
 ## The slice
 
-7afbe678 at 18,750 per site, with 25 million documents per node; 6 core-hours. Writes took 11 / 22 ms, against a floor of 5 / 14 over the whole run. The two kills left 3,014 unknown outcomes, and no other request failed.
+7afbe678 at 18,750 per site, with 25 million documents per node; 7 core-hours. Writes took 11 / 22 ms, against a floor of 5 / 14 over the whole run. The two kills left 3,014 unknown outcomes, and no other request failed.
 The node that was away for 180 s opened in 15 s and caught up in 43. A wiped node took 124 s for 8.7 GB, and a replay of 0.7 million each way 9 to 11 s.

@@ -92,7 +92,7 @@ def measure_replay(samples_by_node: list[list[Json]], heal_time: float) -> Json:
     """Returns the seconds from `heal_time` until each node has sent 99% of the largest backlog that it had before."""
     backlogs, delays = [], []
     for samples in samples_by_node:
-        peak = max(
+        peak: Json = max(
             (sample for sample in samples if sample["time"] <= heal_time),
             default={"metrics": {}},
             key=lambda sample: sample["metrics"].get("replication_backlog_mutations", 0),
