@@ -43,7 +43,7 @@ class RocksDamageIT {
         CLUSTER.getLink().cutLink();
         writeDocuments(prefix);
 
-        NODES.forEach(node -> CLUSTER.getNode(node).kill());
+        NODES.forEach(RocksDamageIT::killOnceFilesHaveParity);
         for (int index = 0; index < NODES.size(); index++) {
             damageBacklogAndParity(NODES.get(index), findKey(prefix, index, 0));
             zeroSectorOfLargestFile(NODES.get(index), ".*\\.sst", 0);
@@ -73,7 +73,7 @@ class RocksDamageIT {
     void blocksOnlyPartitionWhoseRecordIsDamagedOnEveryNodeAndKeepsItsOtherRecords() throws IOException {
         CLUSTER.getLink().cutLink();
         writeDocuments("unshipped-");
-        NODES.forEach(node -> CLUSTER.getNode(node).kill());
+        NODES.forEach(RocksDamageIT::killOnceFilesHaveParity);
         for (int index = 0; index < NODES.size(); index++) {
             damageBacklogAndParity(NODES.get(index), findKey("unshipped-", 0, 1));
             damageBacklogAndParity(NODES.get(index), findKey("unshipped-", 1, 1 + index));
@@ -107,11 +107,28 @@ class RocksDamageIT {
                 "the backlog is in table files",
                 () -> NODES.stream()
                         .allMatch(node -> listFiles(CLUSTER, node, BLOB_PATTERN).size() > 1));
-        Conditions.waitUntil(
-                "the table and blob files have parity",
-                () -> NODES.stream()
-                        .flatMap(node -> listFiles(CLUSTER, node, ".*\\.(sst|blob)").stream())
-                        .allMatch(file -> getParityFile(file).length() > 0));
+    }
+
+    /** The node is paused during the check, because a flush can add a file at any time. */
+    private static void killOnceFilesHaveParity(String node) {
+        var process = CLUSTER.getNode(node);
+        Conditions.waitUntil("the table and blob files have parity", () -> {
+            if (!hasParityFiles(node)) {
+                return false;
+            }
+            process.pause();
+            boolean hasParity = hasParityFiles(node);
+            if (!hasParity) {
+                process.resume();
+            }
+            return hasParity;
+        });
+        process.kill();
+    }
+
+    private static boolean hasParityFiles(String node) {
+        return listFiles(CLUSTER, node, ".*\\.(sst|blob)").stream()
+                .allMatch(file -> getParityFile(file).length() > 0);
     }
 
     private static String findKey(String prefix, int partition, int keyIndex) {
