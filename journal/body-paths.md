@@ -30,7 +30,7 @@ Lookups change nothing, so they parse large bodies on other threads.
 ## Lock queues
 
 A queued patch is charged to the drain budget with the body's size. The holder can still enlarge the body afterwards, and
-1,000 patches behind a 16 MiB write once took 236 s to drain. They are [evaluated on the locked document](losers-to-lock-holder.md).
+1,000 patches behind a 16 MiB write once took 236 s to drain. They are [evaluated on the locked document](bugs/losers-to-lock-holder.md).
 
 ## Verdicts
 

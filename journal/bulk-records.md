@@ -77,7 +77,7 @@ The nodes went from 47 to 9.4. Cold, six nodes read 3,227 MB for 1.5 million doc
 |---|---|
 | A fenced put takes the small-write path | Within the noise at the nodes |
 | The command starts its writes every 2 ms on its event loop, and finds line ends with `String.indexOf` | Its profile without the compilers went from 17 to 13 |
-| A restore takes the baseline for [unanswered writes](load-abandoned-attempts.md) from its scan | One request per document instead of two |
+| A restore takes the baseline for [unanswered writes](bugs/load-abandoned-attempts.md) from its scan | One request per document instead of two |
 | A restore's plan decompresses nothing for an absent document | With the row above, the command went from 51 to 21 and the nodes from 89 to 48, but the second run was 2.5 times as long |
 
 What remains at the nodes is the write path: compression once, and six log appends and index insertions. Not built:

@@ -13,7 +13,7 @@ The rejected options were rejected by reasoning, and not built.
 | Question | Chosen | Rejected |
 |---|---|---|
 | Files | A flush appends one batch to a file that any shard can read | A file per partition needs hundreds of syncs per flush. A file per node serializes the flush threads |
-| Abandoned histories | A block's checksum covers its predecessor's, and the partition's header holds the last one. Equal content has an equal reference on every replica, so a snapshot's header needs no rewrite | Offsets with a checksum of the last record, which [matched a fork](forked-replica-kept-changes.md) |
+| Abandoned histories | A block's checksum covers its predecessor's, and the partition's header holds the last one. Equal content has an equal reference on every replica, so a snapshot's header needs no rewrite | Offsets with a checksum of the last record, which [matched a fork](bugs/forked-replica-kept-changes.md) |
 | Records | Relative to the block's first key and timestamp, so a page is a copied range | Deltas from the previous record save about a byte, but a page must then be encoded again |
 | Age | Monotonic; a start gives every file another 15 minutes | Wall time, which a clock step would turn into an early deletion |
 | End of a scan | Each page of a scan, and of the changes made during it, restarts the retention of those changes | A longer fixed period only moves the loop to larger partitions |

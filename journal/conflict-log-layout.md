@@ -10,7 +10,7 @@ Only the last row of each table was built. The others' figures are arithmetic, f
 
 | Purge | Assessment |
 |---|---|
-| The old layout, paced and followed by a compaction | No file is dropped. That compaction once [filled three disks](purge-freed-no-space.md) |
+| The old layout, paced and followed by a compaction | No file is dropped. That compaction once [filled three disks](bugs/purge-freed-no-space.md) |
 | The old rows in blob files | Drops files, but a page in key order makes one random read per row that it skips |
 | A key prefix or a family per day | A lookup by ID needs 30 seeks, a purge within a day is by rows, and range repair and snapshots assume one key order per table |
 | Table files cut at each partition's boundary | 64 partitions x 4 tables x 30 days are 7,700 files per node, and 120,000 at a site of three nodes |

@@ -7,7 +7,7 @@ groups lost writes.
 Both branches had one history ID and repeated each other's terms, so log matching took different entries for equal ones.
 The first election after a restart now skips to a term derived from the wall time. `ForkDetector` compares a leader's
 entries, and the term boundaries that precede each report, with the local committed entries. The replicas of the earlier
-branch are [salvaged](discarded-replicas.md) and rebuilt. The model lets a candidate skip terms, but contains no forks.
+branch are [salvaged](bugs/discarded-replicas.md) and rebuilt. The model lets a candidate skip terms, but contains no forks.
 
 With the present members running, the obsolete group still won the race against their connections. Beside an emptied voter,
 reports therefore end a recovery only ten election timeouts after the boot, which also delays a power loss with a lost disk.
@@ -36,7 +36,7 @@ An independent test showed that, after 40 network outages, an empty replica disc
 salvage of a lagging one revived purged conflict records.
 
 Now only an initialized replica counts, and only when a snapshot or its removal is about to replace its data. The
-[lineage](salvage-fork-point.md) keeps a needless salvage from adding or [reviving](salvage-open-cases.md) records.
+[lineage](bugs/salvage-fork-point.md) keeps a needless salvage from adding or [reviving](bugs/salvage-open-cases.md) records.
 
 **Cost.** A replica that has missed more than 64 restarts or outages and needs a snapshot is salvaged and raises the alert, even
 without a fork. The state record can be 0.6 KB longer.

@@ -42,7 +42,7 @@ the writes that a node may hold unflushed, and a flush that finds no space canno
 Deletes at one site restart both. With a link of one reserve per second, that test ended in such a flush in one of two
 runs; with an eighth of it, in none of 12. A site that had just risen above half the reserve took more
 than the rest before its next measurements showed that, and 7 of 12 seeds exhausted a disk. These attempts preceded the
-[fix](inbound-stream-exhausted-disk.md):
+[fix](bugs/inbound-stream-exhausted-disk.md):
 
 | Attempt | Result |
 |---|---|

@@ -43,7 +43,7 @@ The audits missed it because their deadlines count from the end of a fault, whic
 | Longest SDK write after the restart | 7.2 / 2.6 / 0.7 s | 0.2 / 0.2 / 0.2 s |
 | Deferred writes that missed P4 | 2 / 1 / 2 | 0 |
 
-Left open: the minimum is per tick, so a shard whose ticks take 50 ms reads back only 4 MB/s; [lock-deadline.md](lock-deadline.md) adds the rate of new entries to that.
+Left open: the minimum is per tick, so a shard whose ticks take 50 ms reads back only 4 MB/s; [lock-deadline.md](bugs/lock-deadline.md) adds the rate of new entries to that.
 
 ## At 70% of the warm peak
 

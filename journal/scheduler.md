@@ -4,7 +4,7 @@
 
 Each latency fix had added its own budget, with its own estimate of a shard's load: late ticks, entries per interval, the
 time between turns, the time since a local write. They fed back on each other. A saturated leader cut its read-back to the
-minimum, so the node that would have relieved it [did not catch up](lock-deadline.md). Admission counted requests, so a
+minimum, so the node that would have relieved it [did not catch up](bugs/lock-deadline.md). Admission counted requests, so a
 slow shard accepted seconds of work, and one partition could use up the count.
 
 ## Scheduler
@@ -76,7 +76,7 @@ a p99 of 0.3 against 6 s. The machine's load doubled between them, so they prove
 The first version let 1,024 requests per shard wait for the disk. On an overloaded machine a load then took 0.6 s, for
 drains and inbound streams too, whose share of the thread does not help them there. The number of loads now follows their
 delay, with a target of 50 ms. In that run `bench` reported 22 late deferred writes. Its three samples were replicated
-writes, whose figure [includes refused reads](lock-deadline.md), so the nodes now export `lock_drain` themselves.
+writes, whose figure [includes refused reads](bugs/lock-deadline.md), so the nodes now export `lock_drain` themselves.
 
 ## On separate machines
 

@@ -35,7 +35,7 @@ Another developer, who also wrote none of them, judged the later changes against
 | `RaftSafety` compared replicas only within one history and epoch | A second history without a disaster | It also compares all replicas of a group that had no disaster |
 | `DisplacedVersionMemoryTest` added flushes after the turns that it checked | Memory use after the first flush | It checks every turn until convergence. Without the product's bound it measures 44 MB |
 | `RepeatedRecoveryTest` required the needless record that it had rejected | An open bug | The expected failure is back |
-| `bench` filled the vectors of deletes after any purge | The missing record of an older write | [Fixed](bench-misread-purges.md), apart from what a purge erases |
+| `bench` filled the vectors of deletes after any purge | The missing record of an older write | [Fixed](bugs/bench-misread-purges.md), apart from what a purge erases |
 | The Node.js failover test ignored errors other than timeouts | Other failed calls | Any error fails it. Its ten crashes are stricter than one |
 
 | As strict | Reason |
@@ -69,13 +69,13 @@ A model that wrote none of the changes read those to existing tests, checkers an
 
 | Too weak | What it hid | Now |
 |---|---|---|
-| The randomized fork test follows only each site's own writes. Its correction also exempts a write that the copy no longer holds | A [silent loss](abandoned-stream-forks.md). Requiring each document that either site holds after a restore to survive or get a record fails 10 of 2,000 seeds | `RepeatedRecoveryTest` has the shortest case as an expected failure. That check belongs in the randomized test with the fix |
+| The randomized fork test follows only each site's own writes. Its correction also exempts a write that the copy no longer holds | A [silent loss](bugs/abandoned-stream-forks.md). Requiring each document that either site holds after a restore to survive or get a record fails 10 of 2,000 seeds | `RepeatedRecoveryTest` has the shortest case as an expected failure. That check belongs in the randomized test with the fix |
 | `SnapshotRateTest` stopped forcing compactions, and lost its expected failure | Snapshots still repeat at the [disk and heap limits](../docs/storage.md). Release 0.3.0 passed one such case with a higher rate, which was removed | That case is back, as an expected failure |
 
 | Less coverage | Remainder |
 |---|---|
 | `PowerLossTest` and `FileCopyTest` no longer write the unbound records of release 0.1 | `DataCompatibilityIT` reads them, without faults |
-| `ReusedIdentifierTest` and `RestoredSiteTest` no longer restore copies of cluster versions 1 and 2, and the latter lost an expected failure | `RestoredSiteTest` restores a copy of version 1 again, and shows that [this issue](restore-from-version-1-disks.md) is gone |
+| `ReusedIdentifierTest` and `RestoredSiteTest` no longer restore copies of cluster versions 1 and 2, and the latter lost an expected failure | `RestoredSiteTest` restores a copy of version 1 again, and shows that [this issue](bugs/restore-from-version-1-disks.md) is gone |
 | `DamagedReplicaTest` lets an import start if every replica is damaged, and checks the values instead | It covers staged imports. `StagedSnapshotTest` requires a complete transfer before an unstaged one |
 | `bin/test-upgrade` stops the sites without locks, after `bench` reported 179 late or unconfirmed deferred writes | The contract exempts the downtime, so the old check was wrong, but nobody showed that those writes landed within 10 s of the return. The locks are back, and `bench` counts the 10 s from the return of a site that had no majority (`SiteDowntime`) |
 | The simulator keeps the log for absent nodes, and has no limit on its entries | It needs fewer snapshots, and no coverage count requires any. Directed tests force them |

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each attempt of a write with its partition's fence, and revokes that fence if the attempt goes unanswered. The
- * attempt then cannot take effect later (journal/load-abandoned-attempts.md). Thread-safe.
+ * attempt then cannot take effect later (journal/bugs/load-abandoned-attempts.md). Thread-safe.
  */
 final class WriteFences {
     static final long NO_FENCE = 0;

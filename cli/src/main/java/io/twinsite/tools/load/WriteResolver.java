@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes one write to a definite outcome, although attempts may go unanswered (journal/load-abandoned-attempts.md).
+ * Executes one write to a definite outcome, although attempts may go unanswered (journal/bugs/load-abandoned-attempts.md).
  *
  * <p>It reads the key before the first attempt, and again after an unanswered one. Invariant: it sends another attempt
  * only if this site has not written the key in between, so it replaces no later write and undoes no later delete.

@@ -7,7 +7,7 @@ import io.twinsite.partition.api.Request;
 import io.twinsite.partition.api.Response;
 import org.jspecify.annotations.Nullable;
 
-/** Lets a client cancel its unanswered writes, wherever they are delayed (journal/load-abandoned-attempts.md). One per leadership. */
+/** Lets a client cancel its unanswered writes, wherever they are delayed (journal/bugs/load-abandoned-attempts.md). One per leadership. */
 final class WriteFence {
     private static final Response.Failure FENCED =
             new Response.Failure(ErrorCode.FENCED, "the write's fence is revoked, or is that of another leader");

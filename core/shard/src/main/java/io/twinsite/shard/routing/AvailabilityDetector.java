@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Derives {@link LeaderDirectory#getAvailableNodes} from the announcements of the local site's nodes
- * (journal/sdk-lost-site.md).
+ * (journal/bugs/sdk-lost-site.md).
  */
 final class AvailabilityDetector {
     /** Tolerates one lost announcement. */

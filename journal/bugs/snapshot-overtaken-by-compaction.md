@@ -24,7 +24,7 @@ on an idle machine.
 
 ## What remains
 
-[Log retention](log-retention.md) has since ended the first case, and replaced the higher rate. [Bulk transfers](bulk-transfer.md) ended the second, and the first at the log's limits.
+[Log retention](../log-retention.md) has since ended the first case, and replaced the higher rate. [Bulk transfers](../bulk-transfer.md) ended the second, and the first at the log's limits.
 
 | Case | What a fix needs |
 |---|---|

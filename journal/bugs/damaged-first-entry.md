@@ -11,7 +11,7 @@ voter had an entry. It reports how far its log had reached, and the others elect
 **Not fixed, and not attempted.** The same three disks result if the first replica commits writes with the second, its log is
 damaged, and the second returns with a copy of its disk from before its first entry. A new bootstrap would then lose acknowledged
 writes without an alert. Reports cannot separate the two histories, because they do not say whether a process has run since the
-bootstrap. That would take a new message and a change of the model-checked [recovery rule](../core/raft/README.md#the-restarted-replica-rule).
+bootstrap. That would take a new message and a change of the model-checked [recovery rule](../../core/raft/README.md#the-restarted-replica-rule).
 A [disk that is lost beside an unjoined voter](disk-lost-beside-unjoined-voter.md) blocks for the same reason.
 
 **Test.** `DamagedFirstEntryTest`, whose election is expected to fail. The simulator's operator does not force this recovery, so such a

@@ -1,6 +1,6 @@
 # `bench` reported late writes that had landed in time
 
-**Found by** overloaded runs of `bench` ([scheduler](scheduler.md), [lock deadline](lock-deadline.md)).
+**Found by** overloaded runs of `bench` ([scheduler](../scheduler.md), [lock deadline](lock-deadline.md)).
 
 **Symptom.** 22 to 1,456 violations of P4 per run, of up to 54 s.
 

@@ -1,6 +1,6 @@
 # A site's power loss extended its locks
 
-**Found by** runs of `bench` with power losses ([verification runs](verification-runs.md)); the second cause by the simulator.
+**Found by** runs of `bench` with power losses ([verification runs](../verification-runs.md)); the second cause by the simulator.
 
 **Symptom.** Deferred writes landed up to 34 s late. A lock's remaining time also grew from 11 s to 22 s at a leadership transfer.
 

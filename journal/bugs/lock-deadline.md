@@ -1,6 +1,6 @@
 # Deferred writes that missed their deadline
 
-Two runs on separate machines missed P4 ([scaling](scaling.md)): 336 writes after a site's power loss, and 408 after a node
+Two runs on separate machines missed P4 ([scaling](../scaling.md)): 336 writes after a site's power loss, and 408 after a node
 was killed at 89% of saturation. Their logs could not say why, so both were repeated on one machine.
 
 The cluster had 2 x 3 nodes with one core and one shard each, a 2 GiB heap, data on tmpfs, `--keys 100000` and
@@ -52,10 +52,10 @@ different multiples of that cost, and one node of each was paused for 10 s, twic
 
 Without the addition, the backlog grew even while nothing was refused. East's cores seem to have been busier in the first two
 runs, so the refusals do not show what a faster catch-up costs. We chose 1, the least that always makes progress, because an
-unthrottled catch-up has [stalled writes before](returning-node.md).
+unthrottled catch-up has [stalled writes before](../returning-node.md).
 
 It may still have a cost. At 128,000 writes/s, the longest SDK write during a catch-up exceeded 3 s in two of three runs with
-this change and the others of that time, and in none without them ([later work](returning-node.md#at-70-of-the-warm-peak)). The change was not
+this change and the others of that time, and in none without them ([later work](../returning-node.md#at-70-of-the-warm-peak)). The change was not
 measured alone. We kept it, because without it a partition can stay at two current replicas for as long as the load lasts.
 
 ## A power loss: the writes were late
@@ -74,7 +74,7 @@ follower now adds the uptime before it applies an entry. The same fault then ext
 |---|---|
 | Let each new leader log a reading at once | It would also replace the exact clock of a successor that has not rebooted |
 | Count from the launch of the JVM | The previous process may still run then, and receive a later reading |
-| Count the downtime on the wall clock | A clock step would shorten locks ([locks](locks.md)) |
+| Count the downtime on the wall clock | A clock step would shorten locks ([locks](../locks.md)) |
 
 This may not be what delayed the 14 unexplained writes on separate machines. Another cause is possible there, and was not
 reproduced: a write waits on a node that does not lead, the next lock is granted elsewhere, and the node then becomes leader.

@@ -5,4 +5,4 @@
 - **Cause.** Before version 3 a node did not rejoin for its replicas, because an earlier release's coordinator would remove it again at once, for ever.
 - **Fix.** Before version 3 it rejoins once per start. Its salvage files then keep it `leaving` until version 3.
 - **Limit.** A coordinator of an earlier release can remove it again before it has salvaged anything.
-- **Test.** Deleted with cluster version 2, at which a node [can no longer run](site-by-site-upgrade.md).
+- **Test.** Deleted with cluster version 2, at which a node [can no longer run](../site-by-site-upgrade.md).

@@ -1,6 +1,6 @@
 # A forced recovery hid forks for 17 minutes
 
-An independent test of [fork detection](forked-groups.md) restarted a site, ran `cluster recover`, restored the site from a
+An independent test of [fork detection](../forked-groups.md) restarted a site, ran `cluster recover`, restored the site from a
 copy and returned one newer disk. 25 of 96 acknowledged writes were lost.
 
 A recovery added 1,024 to the election count, which put it ahead of the wall time. Restarts then skipped no terms, so both

@@ -1,6 +1,6 @@
 # A fast link exhausted a nearly full site
 
-**Found by** the simulator: about every second schedule of two [full sites](full-disks.md) on a fast link.
+**Found by** the simulator: about every second schedule of two [full sites](../full-disks.md) on a fast link.
 
 **Symptom.** A site that had just risen above half its reserve took more than the rest. Its flushes then waited for space, so it
 could not commit the trims that would have freed some.
