@@ -34,6 +34,6 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
             }
             throw new AssertionError("the test failed for another reason: message_pattern=" + messagePattern, failure);
         }
-        throw new AssertionError("the test passed; remove @ExpectedFailure and the known issue in README.md");
+        throw new AssertionError("the test passed; remove @ExpectedFailure and the row in docs/known-issues.md");
     }
 }
