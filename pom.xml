@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.twinsite</groupId>
   <artifactId>twinsite</artifactId>
-  <version>0.4.0-SNAPSHOT</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>Two live document stores, kept identical by a change-stream replicator.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinsite</groupId>
     <artifactId>twinsite</artifactId>
-    <version>0.4.0-SNAPSHOT</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>twinsite-protocol</artifactId>
   <description>Public formats: KV frames, HTTP documents and configuration files.</description>
