@@ -26,6 +26,8 @@ import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.Explanation;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.tools.api.ApiRequest;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
 import java.util.UUID;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 class JavaSdkIT {
     @RegisterExtension
@@ -187,6 +190,13 @@ class JavaSdkIT {
                 .contains("verdict: applied");
 
         assertThat(CLUSTER.getDocument("west", key)).isEqualTo("{\"dock\":\"B7\"}");
+    }
+
+    @Test
+    void runsTheReadmeExample(@TempDir Path directory) throws IOException {
+        Examples.runReadmeExample(CLUSTER, directory).assertSuccess();
+
+        assertThat(CLUSTER.getDocument("east", "pallet-7")).contains("\"load\":\"pumps\"", "\"dock\":\"B7\"");
     }
 
     private long createLockedDocument(Duration duration) {
