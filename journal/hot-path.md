@@ -32,7 +32,7 @@ Part of the tail was the generator's. Its ZGC heap grew during a run and stalled
 Two of these changes did harm, and no test noticed.
 
 - The lower compiler priority took 2 × 3 separate machines from 71,000–74,000 to 42,000–51,000 writes/s per site: under saturation the hot path was never compiled. It had been tuned on one machine, below saturation.
-- The spread flush could seal a segment before its last records were indexed, after which the garbage collector could delete it too early. A reviewer found this by reading. The flush was spread only above 64 partitions per shard, which no crash test and no simulated cluster had. It is now spread at any size.
+- The spread flush could seal a segment before its last records were indexed, after which the garbage collector could delete it too early. A review found this by reading. The flush was spread only above 64 partitions per shard, which no crash test and no simulated cluster had. It is now spread at any size.
 
 ## Where the time goes below saturation
 
@@ -167,7 +167,7 @@ Those priorities lower p50 by 0.1 to 0.3 ms, and p99 by at most about 1 ms. Whol
 | 60 s after a 120 s warm-up, ms | 194 / 358 / 60 | 334 / 81 / 35 |
 | Longest SDK write in a failover, s | 2.0 / 1.2 / 1.5 | 0.8 / 0.7 / 4.2 |
 
-The 4.2 s stall came during a catch-up, and exceeds the limit of 3 s. The host withheld 74 CPU-seconds from that run, and we did not find the cause, but a reviewer had predicted that starved flush threads would stall commits. An unproven gain does not justify that risk, so the priorities are in `experiments/dedicated-cpu-priorities`.
+The 4.2 s stall came during a catch-up, and exceeds the limit of 3 s. The host withheld 74 CPU-seconds from that run, and we did not find the cause, but a review had predicted that starved flush threads would stall commits. An unproven gain does not justify that risk, so the priorities are in `experiments/dedicated-cpu-priorities`.
 
 `SCHED_IDLE` gained most, but a thread cannot leave it without privileges. With the compiler in that class, attaching a profiler raised p99 to 240–870 ms for 30 s, probably because deoptimized code stayed slow. With the feed's threads in it, the importers did 18% less work, which only looks like a gain.
 

@@ -49,7 +49,7 @@ Left open: the minimum is per tick, so a shard whose ticks take 50 ms reads back
 
 With a longer warm-up the peak is near 200,000 writes/s, and at 70% of that the stalls were back: up to 15 s. Per-node counters and profiles showed three causes.
 
-1. **The benchmark.** Its SDK client stopped sending at the end of each 10 s period until every write had returned, and the pause fell within a second of that. Writes in flight to the paused node were then [lone blocked callers](client-protocol.md), which explains the occasional 3 s at the pause itself. The load is now continuous. A reviewer found no stall that it would leave unreported.
+1. **The benchmark.** Its SDK client stopped sending at the end of each 10 s period until every write had returned, and the pause fell within a second of that. Writes in flight to the paused node were then [lone blocked callers](client-protocol.md), which explains the occasional 3 s at the pause itself. The load is now continuous. A review found no stall that it would leave unreported.
 2. **The page cache.** The first group to catch up walked through all of the log's segments, so each leader loaded about 1 GB within seconds. That took 14% of its CPU time while the returning node sat idle, and it refused up to 80,000 requests/s. We guessed that the copy was slow, but `dd` read 1 GB in 0.1 s of CPU time into pages that had just been freed, and in 1.5 s into pages that the virtual machine had not touched lately.
 3. **A cold leader.** A restarted node took its 341 leaderships as fast as they could be transferred, with the leader's code not yet compiled.
 
@@ -63,6 +63,6 @@ With a longer warm-up the peak is near 200,000 writes/s, and at 70% of that the 
 
 We also considered reading the log with `O_DIRECT` into a buffer per shard, which reads it once per shard, and finishing one group at a time, which needs the whole log in the page cache. Neither was built.
 
-The reviewer found two faults in the first version. A group waited for the others even if its second follower was reachable but had stopped acknowledging: a simulated write took 31 s instead of 0.2 s. And each new learner took all groups back to the start of the log. Both cases are now exempt and tested. One cost remains: a quiet group no longer finishes early, so it too may need a snapshot if the log reaches its size limit during the catch-up.
+The review found two faults in the first version. A group waited for the others even if its second follower was reachable but had stopped acknowledging: a simulated write took 31 s instead of 0.2 s. And each new learner took all groups back to the start of the log. Both cases are now exempt and tested. One cost remains: a quiet group no longer finishes early, so it too may need a snapshot if the log reaches its size limit during the catch-up.
 
 Together, in [three alternating runs](performance-0.1.md#failover), the longest SDK write fell from 4.5 / 15.0 / 1.7 s to 1.4 / 0.8 / 2.4 s. After a failure the optimizing compiler runs at its 20% share of a core for about 30 s, and a fifth of the shards' samples during a catch-up were in unoptimized code. That is the largest cost left.

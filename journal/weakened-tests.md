@@ -1,6 +1,6 @@
 # Tests that were changed after they failed
 
-**Found by** a review of the history of the fault tests. A developer who wrote none of the changes judged each one.
+**Found by** a review of the history of the fault tests. A model that wrote none of the changes judged each one.
 
 | Change | Judgement | Now |
 |---|---|---|
@@ -24,7 +24,7 @@
 
 ## Second review
 
-Another developer, who also wrote none of them, judged the later changes against ac4ae455 and f0a083dd.
+Another model, which also wrote none of them, judged the later changes against ac4ae455 and f0a083dd.
 
 | Looser change | What it hid | Now |
 |---|---|---|
@@ -52,7 +52,7 @@ Another developer, who also wrote none of them, judged the later changes against
 
 ## Third review
 
-Independent testers judged the last changes.
+Models that wrote none of the last changes judged them.
 
 | Change | Judgement |
 |---|---|
@@ -94,7 +94,7 @@ A model that wrote none of the changes read those to existing tests, checkers an
 | `RoundScheduleTest` paces rounds at 12 requests instead of 2 | It follows the product's new threshold, and a new case covers the load below it |
 | `RandomSimulation`, `PowerLossTest` | The first adds load and forces as many compactions. The second has shorter boots only where it crashes a conversion |
 
-Read for the log as the store, aligned rounds, collections and expiry, by a reviewer who wrote none of them. Only the hunks that removed an assertion or changed a number were read.
+Read for the log as the store, aligned rounds, collections and expiry, by a model that wrote none of them. Only the hunks that removed an assertion or changed a number were read.
 
 | Change | Verdict |
 |---|---|

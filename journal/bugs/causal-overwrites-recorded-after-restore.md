@@ -1,6 +1,6 @@
 # A restore recorded applied writes as lost
 
-**Found by** a follow-up of the testers' leads. East was restored from a copy that predated a rebuild of west. West recorded
+**Found by** an independent test of suspected bugs. East was restored from a copy that predated a rebuild of west. West recorded
 versions that east itself had overwritten, and after a second restore east recorded them too.
 
 **Cause.** East took the finished rebuild for a new loss at west, and sent it every version that the merge replaced. West

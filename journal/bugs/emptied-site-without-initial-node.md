@@ -1,6 +1,6 @@
 # An emptied site waited for a removed node
 
-An independent field test replaced a node and later started the site from empty disks. Every read got 503, because a
+An independent test replaced a node and later started the site from empty disks. Every read got 503, because a
 bootstrap needs the report of every initial member.
 
 `EmptyPartitionStarter` now starts such a partition as `cluster recover` would. It requires the other site's member table,

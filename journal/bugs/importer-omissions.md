@@ -1,6 +1,6 @@
 # The importer silently stopped or skipped documents
 
-Independent tests of the HTTP API and of field use found four faults.
+Independent tests of the HTTP API and of operator procedures found four faults.
 
 - The feed showed bytes that are not UTF-8 as U+FFFD, so the importer addressed another key. A long one threw, which cancelled
   its periodic task. The feed now adds `key_base64`, and a failed task ends the command with an error.
