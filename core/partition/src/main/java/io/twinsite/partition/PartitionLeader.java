@@ -121,7 +121,7 @@ final class PartitionLeader {
                 expiredReads,
                 damageCheck,
                 conflicts.getWinners(),
-                resolver::resolveMutation));
+                resolver));
 
         rangeGuard = new RangeGuard(state, this::submit, locks);
         conflictPurger = new ConflictPurger(state, replies, conflicts);

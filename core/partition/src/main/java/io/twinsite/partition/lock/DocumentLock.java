@@ -351,17 +351,22 @@ final class DocumentLock {
 
     /** Reads the head and, for a patch, parses a large body. Returns false if that needs another batch. */
     private boolean tryPrepareHead(WorkQueue workQueue) {
-        boolean isPrepared = applier.isScanning()
-                || (queue.tryReadHead(loads)
-                        && (!(queue.peekHead() instanceof DeferredWrite.Local local)
-                                || applier.tryPrepareWrite(local.write(), loads)));
+        boolean isPrepared = applier.isScanning() || (queue.tryReadHead(loads) && tryPrepareWrite(queue.peekHead()));
         return isPrepared && applier.tryCompleteScan(workQueue) && queue.tryReadHead(loads);
+    }
+
+    private boolean tryPrepareWrite(DeferredWrite write) {
+        return switch (write) {
+            case DeferredWrite.Local local -> applier.tryPrepareWrite(local.write(), loads);
+            case DeferredWrite.Replicated replicated ->
+                services.mutationResolver().tryPrepareMutation(replicated.mutation(), loads);
+        };
     }
 
     private void applyDeferredWrite(WriteQueue.Head head) {
         switch (head.write()) {
             case DeferredWrite.Replicated replicated ->
-                services.mutationResolver().accept(replicated.mutation());
+                services.mutationResolver().resolveMutation(replicated.mutation());
             case DeferredWrite.Local local -> {
                 Response response = Replies.AMBIGUOUS;
                 try {

@@ -184,7 +184,7 @@ public final class InboundStream {
 
     /**
      * Commits {@code resolution}, or returns false if the CAS has changed, the document is locked, damaged or has a queue,
-     * or it wins and its content cannot be copied now.
+     * or the decision needs data that cannot be read or copied now.
      */
     public boolean compareAndSwap(MutationView mutation, long expectedCas, Resolution resolution) {
         if (isReplayed(mutation.getSequence())) {
@@ -195,7 +195,9 @@ public final class InboundStream {
             state.getContext().countEvent(StoreCounter.SWAP_FAILURES);
             return false;
         }
-        if (!resolver.canApplyNow(mutation.getKey(), current, resolution)) {
+        if (!resolver.canApplyNow(mutation.getKey(), current, resolution)
+                || (resolution == Resolution.DUPLICATE
+                        && resolver.mayReadOwnRecord(mutation.getKey(), mutation.getVersion()))) {
             return false;
         }
         advanceCheckpoint(mutation);

@@ -9,6 +9,7 @@ import io.twinsite.model.Metadata;
 import io.twinsite.model.Mutation;
 import io.twinsite.model.MutationView;
 import io.twinsite.model.Resolution;
+import io.twinsite.model.Version;
 import io.twinsite.model.VersionVector;
 import io.twinsite.model.WinnerContent;
 import io.twinsite.partition.backlog.MissingBodies;
@@ -16,15 +17,17 @@ import io.twinsite.partition.conflict.ConflictWriter;
 import io.twinsite.partition.document.DocumentWriter;
 import io.twinsite.partition.document.PartitionClock;
 import io.twinsite.partition.expiry.DocumentExpirer;
+import io.twinsite.partition.lock.QueuedMutationResolver;
 import io.twinsite.partition.proposal.LeaderState;
 import io.twinsite.partition.shard.StoreCounter;
 import io.twinsite.partition.state.DocumentEffect;
 import io.twinsite.partition.state.HeaderField;
+import io.twinsite.storage.PendingLoads;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the other site's stream entries their effects on documents and the conflict log (rules 3, 7 and 9). */
-public final class MutationResolver {
+public final class MutationResolver implements QueuedMutationResolver {
     private final LeaderState state;
     private final DocumentWriter documents;
     private final PartitionClock clock;
@@ -49,7 +52,17 @@ public final class MutationResolver {
         this.mergeRules = mergeRulesFactory.apply(this);
     }
 
-    /** Decides on {@code mutation} against the newest state, and applies the decision. */
+    @Override
+    public boolean tryPrepareMutation(Mutation mutation, PendingLoads loads) {
+        return !mutation.kind().isWrite()
+                || !mayReadOwnRecord(mutation.key(), mutation.version())
+                || loads.tryRead(
+                                state.getContext().getStorage(),
+                                () -> conflicts.getRecord(mutation.key(), mutation.version()))
+                        != null;
+    }
+
+    @Override
     public void resolveMutation(Mutation mutation) {
         var current = documents.getMetadata(mutation.key());
         if (mutation.kind().isWrite()) {
@@ -76,6 +89,14 @@ public final class MutationResolver {
         boolean mayLose =
                 resolution == Resolution.LOST || (resolution == Resolution.DUPLICATE && merge.hasSourceRegressed());
         return mayLose ? conflicts.getWinners().canCopyNow(key, current.toMetadata()) : canDisplaceNow(key);
+    }
+
+    /**
+     * Returns whether the resolution of a write may compare it with the conflict record of its version, which a source
+     * that went backward may have issued twice. Only a queue's drain can wait for that record's load.
+     */
+    boolean mayReadOwnRecord(Key key, Version version) {
+        return merge.isMerging() && merge.hasSourceRegressed() && conflicts.hasRecord(key, version);
     }
 
     /** Returns false if replacing the document may copy it into the outbound stream, and there is no memory for that. */

@@ -78,11 +78,12 @@ final class PrefetchQueue {
     }
 
     private boolean tryStartLoad(Request request) {
-        // A write may load only the metadata, while a request behind it needs the content.
+        // A write may load only the metadata, and a read only the content, while a request behind it needs both.
+        boolean mayLoadPart =
+                request instanceof Request.Write || (request instanceof Request.Get get && get.omitsAttributes());
         return prefetcher.test(
                 request,
-                () -> shardExecutor.execute(
-                        () -> runWaitingRequests(request.key(), /* mayLoadAgain= */ request instanceof Request.Write)));
+                () -> shardExecutor.execute(() -> runWaitingRequests(request.key(), /* mayLoadAgain= */ mayLoadPart)));
     }
 
     private void runWaitingRequests(Key key, boolean mayLoadAgain) {

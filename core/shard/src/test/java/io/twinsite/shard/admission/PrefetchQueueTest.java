@@ -51,6 +51,19 @@ class PrefetchQueueTest {
     }
 
     @Test
+    void loadsAttributesForReadBehindReadThatLoadedOnlyContent() {
+        var get = new Request.Get(KEY, /* includeBody= */ true, /* omitsAttributes= */ true);
+        queue.runWhenLoaded(get, 1, () -> executedRequests.add(1));
+        submitRequest(KEY, 2);
+
+        loadCallbacks.removeFirst().run();
+
+        assertThat(executedRequests).containsExactly(1);
+        loadCallbacks.removeFirst().run();
+        assertThat(executedRequests).containsExactly(1, 2);
+    }
+
+    @Test
     void runsEachRequestOnceAndInOrderWhenFull() {
         List<Integer> expected = IntStream.rangeClosed(0, PrefetchQueue.MAX_WAITING_COUNT)
                 .boxed()
