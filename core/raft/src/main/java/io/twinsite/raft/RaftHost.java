@@ -58,6 +58,11 @@ public interface RaftHost {
         return true;
     }
 
+    /** Returns whether the group may start to receive a snapshot beside {@code runningCount} others. If not, the offer waits. */
+    default boolean canAcceptSnapshotOffer(int groupId, int runningCount) {
+        return true;
+    }
+
     /** Returns whether a snapshot import may begin or continue now. If not, its next chunk waits. */
     default boolean canImportSnapshot(int groupId) {
         return true;

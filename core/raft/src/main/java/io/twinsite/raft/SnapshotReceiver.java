@@ -76,7 +76,7 @@ final class SnapshotReceiver {
         return transfer != null || isFinishing;
     }
 
-    /** Returns whether a new import began. The leader repeats an offer that finds every import slot taken. */
+    /** Returns whether a new import began. The leader repeats an offer that finds no import slot or no space. */
     boolean onOffer(Peer leader, SnapshotOffer offer) {
         if (transfer != null
                 && transfer.term == replica.getTerm()
@@ -85,7 +85,9 @@ final class SnapshotReceiver {
             return false;
         }
         abortImport();
-        if (!shard.snapshotImports.isAvailable() || !leader.snapshotImports.isAvailable()) {
+        if (!shard.snapshotImports.isAvailable()
+                || !leader.snapshotImports.isAvailable()
+                || !shard.host.canAcceptSnapshotOffer(replica.groupId, (int) shard.snapshotImports.getUsedAmount())) {
             return false;
         }
         shard.snapshotImports.acquire(1);

@@ -517,6 +517,11 @@ public final class Shard implements AutoCloseable {
         }
 
         @Override
+        public boolean canAcceptSnapshotOffer(int groupId, int runningCount) {
+            return storeContext.getStorage().hasSpaceForSnapshot(groupId, runningCount);
+        }
+
+        @Override
         public boolean canImportSnapshot(int groupId) {
             return storeContext.getStorage().canAcceptSnapshotChunk() && canStoreEntries(groupId, true);
         }

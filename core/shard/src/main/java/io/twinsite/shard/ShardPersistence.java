@@ -13,13 +13,15 @@ import io.twinsite.storage.PartitionStorage;
 import io.twinsite.storage.ShardStorage;
 import io.twinsite.storage.wal.ShardLog;
 import io.twinsite.storage.wal.WriteAheadLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects a shard's Raft groups, write-ahead log and engine: durability reports, backpressure and compaction. */
 final class ShardPersistence {
     private static final int UNSYNCED_DIVISOR = 8;
 
-    /** The cleaner's debt that raises the pressure by each level: 1 GiB of full-size segments. */
-    private static final int DEBT_SEGMENTS_PER_LEVEL = 32;
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardPersistence.class);
 
     private final WriteAheadLog wal;
     private final ShardLog log;
@@ -31,6 +33,7 @@ final class ShardPersistence {
     private final long maxUnsyncedBytes;
     private long reportedBatchNumber;
     private LogRetention retention = LogRetention.ALL_MEMBERS;
+    private boolean hasLoggedRetentionEnd;
 
     ShardPersistence(
             int shardIndex,
@@ -65,7 +68,7 @@ final class ShardPersistence {
     }
 
     PressureLevel getCleanerPressure() {
-        return switch (storage.getCleanerDebtSegmentCount() / DEBT_SEGMENTS_PER_LEVEL) {
+        return switch (storage.getCleanerDebtSegmentCount() / RetentionPolicy.DEBT_SEGMENTS_PER_LEVEL) {
             case 0 -> PressureLevel.NORMAL;
             case 1 -> PressureLevel.HIGH;
             default -> PressureLevel.CRITICAL;
@@ -78,8 +81,26 @@ final class ShardPersistence {
         }
         storage.tick(nowNanos, _ -> {});
         reportDurableBatches();
-        retention = retentionPolicy.selectRetention(wal, log);
+        RetentionPolicy.Limit limit = retentionPolicy.findLimit(wal, log);
+        logRetentionEnd(limit);
+        retention = retentionPolicy.selectRetention(wal, limit);
         log.reclaimSpace(this::compactLog);
+    }
+
+    /** Logs once each time that the log has grown beyond its configured size. */
+    private void logRetentionEnd(RetentionPolicy.@Nullable Limit limit) {
+        if (wal.getRetainedBytes() == 0) {
+            hasLoggedRetentionEnd = false;
+        } else if (limit != null && retention == LogRetention.ALL_MEMBERS && !hasLoggedRetentionEnd) {
+            hasLoggedRetentionEnd = true;
+            LOGGER.warn(
+                    "log retention ends, so absent replicas will need snapshots: reason={}, retained_bytes={}, spare_bytes={}, engine_bytes={}, entry_count={}",
+                    limit,
+                    wal.getRetainedBytes(),
+                    wal.getRetentionSpace().spareBytes(),
+                    wal.getRetentionSpace().engineBytes(),
+                    log.countEntries());
+        }
     }
 
     // A follower leaves the last room to the clients, so its backlog causes no pressure.

@@ -69,6 +69,12 @@ public interface ShardStorage {
     boolean hasRoomForCommitted(long pendingBytes, long sizeBytes);
 
     /**
+     * Returns whether a snapshot of {@code partition} probably fits beside the {@code runningCount} that the shard is
+     * receiving. Always true for the only one, and for an empty partition, whose snapshot is not staged.
+     */
+    boolean hasSpaceForSnapshot(int partition, int runningCount);
+
+    /**
      * Starts to receive a snapshot beside the state of {@code partition}.
      *
      * @return null if the last attempt has shown that the disk cannot hold both

@@ -14,6 +14,10 @@ public final class Budget {
         return available > 0;
     }
 
+    public long getUsedAmount() {
+        return capacity - available;
+    }
+
     public void acquire(long amount) {
         available -= amount;
     }

@@ -224,6 +224,19 @@ public final class BufferedShard implements ShardStorage {
     }
 
     @Override
+    public boolean hasSpaceForSnapshot(int partition, int runningCount) {
+        int otherCount = runningCount + installer.countInstalls();
+        if (otherCount == 0 || getPartition(partition).getAppliedIndex() == 0) {
+            return true;
+        }
+        long replicaCount = partitions.stream()
+                .filter(replica -> replica.getAppliedIndex() > 0)
+                .count();
+        // The other shards are assumed to receive the same share of their partitions.
+        return installer.hasSpaceForShare((otherCount + 1.0) / (double) replicaCount);
+    }
+
+    @Override
     public boolean resumeInstall(int partition, StagedSnapshot.InstallListener listener) {
         return installer.resumeInstall(partition, getPartition(partition), listener);
     }

@@ -86,6 +86,15 @@ final class SnapshotInstaller {
         return file != null;
     }
 
+    int countInstalls() {
+        return installs.size();
+    }
+
+    /** See {@link SnapshotFiles#hasSpaceForShare}. */
+    boolean hasSpaceForShare(double liveFraction) {
+        return files.hasSpaceForShare(liveFraction);
+    }
+
     boolean isQueueFull() {
         return files.isQueueFull();
     }

@@ -25,7 +25,6 @@ import io.twinsite.storage.segment.LogSegment;
 import io.twinsite.storage.segment.LogSegments;
 import io.twinsite.storage.segment.Prefetcher;
 import io.twinsite.storage.segment.RecordLocator;
-import io.twinsite.storage.segment.Segment;
 import io.twinsite.storage.segment.SegmentAppender;
 import io.twinsite.storage.segment.SegmentDisk;
 import io.twinsite.storage.segment.SegmentTable;
@@ -114,7 +113,7 @@ public final class LogStructuredEngine implements StorageEngine {
 
     @Override
     public long getLiveBytes() {
-        return segments.listSegments().stream().mapToLong(Segment::getLiveBytes).sum();
+        return segments.getLiveBytes();
     }
 
     public DiskScheduler getDiskScheduler() {

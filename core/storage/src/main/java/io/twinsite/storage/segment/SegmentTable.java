@@ -161,6 +161,10 @@ public final class SegmentTable implements AutoCloseable {
         return listSegments().stream().mapToLong(Segment::getDiskBytes).sum() + spareFiles.getTotalBytes();
     }
 
+    public long getLiveBytes() {
+        return listSegments().stream().mapToLong(Segment::getLiveBytes).sum();
+    }
+
     /** Retains records of {@code roundedBytes} in total, which are in the segment of {@code location}. */
     public void retainRecords(long location, long roundedBytes) {
         getSegment(location).addLiveBytes(roundedBytes);

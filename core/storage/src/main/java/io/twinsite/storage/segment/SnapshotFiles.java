@@ -47,6 +47,9 @@ public final class SnapshotFiles {
     /** A snapshot gets segments once it has this fraction of one's size, so that small ones add no files. */
     private static final int MIN_SEGMENT_DIVISOR = 32;
 
+    /** Partitions differ in size, and have grown during the absence. */
+    private static final double SIZE_ESTIMATE_FACTOR = 1.25;
+
     private static final int MAX_QUEUED_BYTES = 32 << 20;
 
     /** Charged per queued chunk, so that {@link #MAX_QUEUED_BYTES} also bounds the executor's queue. */
@@ -131,6 +134,13 @@ public final class SnapshotFiles {
         return freeSpace.isScarce() || oversizedPartitions.contains(partition);
     }
 
+    /** Returns whether all files together may take {@code liveFraction} of the size of the node's documents. */
+    public boolean hasSpaceForShare(double liveFraction) {
+        long liveBytes = segments == null ? 0 : segments.getLiveBytes();
+        double expectedBytes = liveFraction * (double) liveBytes * SIZE_ESTIMATE_FACTOR;
+        return fitsInSpace(expectedBytes);
+    }
+
     public boolean isQueueFull() {
         return queuedBytes.get() >= MAX_QUEUED_BYTES;
     }
@@ -144,6 +154,12 @@ public final class SnapshotFiles {
     /** Returns, once, the complete file that an earlier run left for {@code partition}, or null. */
     public @Nullable SnapshotFile takeRecoveredFile(int partition) {
         return recoveredFilesByName.remove(partition + COMPLETE_SUFFIX);
+    }
+
+    /** The install and the collection of the replaced state need twice the space of the files. */
+    private boolean fitsInSpace(double stagedBytes) {
+        return stagedBytes
+                <= ((double) freeSpace.usableBytes() - Math.max(0, stagedBytes - (double) measuredTotalBytes)) / 2;
     }
 
     // The segments of a partial file are garbage.
@@ -266,11 +282,10 @@ public final class SnapshotFiles {
 
         private void requireSpace() throws IOException {
             long stagedBytes = totalBytes.get();
-            long usableBytes = freeSpace.usableBytes() - Math.max(0, stagedBytes - measuredTotalBytes);
-            if (stagedBytes > usableBytes / 2) {
+            if (!fitsInSpace((double) stagedBytes)) {
                 oversizedPartitions.add(partition);
                 throw new IOException("too little space to install the snapshots: stagedBytes=%d, usableBytes=%d"
-                        .formatted(stagedBytes, usableBytes));
+                        .formatted(stagedBytes, freeSpace.usableBytes()));
             }
         }
 

@@ -98,6 +98,10 @@ public final class WriteAheadLog implements AutoCloseable {
         return segments.getSharedFiles();
     }
 
+    public int getSegmentBytes() {
+        return options.segmentBytes();
+    }
+
     /** Returns the part of {@link #getDiskBytes} that holds current documents. Thread-safe. */
     public long getLiveBytes() {
         return getSharedFiles().getLiveBytes(segments.getFirstNumber(), Long.MAX_VALUE);
