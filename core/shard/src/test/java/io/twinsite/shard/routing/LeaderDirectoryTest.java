@@ -2,13 +2,14 @@ package io.twinsite.shard.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.NodeClock;
 import io.twinsite.model.Site;
-import io.twinsite.testing.ExpectedFailure;
+import io.twinsite.shard.peer.NodeId;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-final class LeaderDirectoryTest {
+final class LeaderDirectoryTest implements NodeClock {
     private final LeaderDirectory directory = new LeaderDirectory(Site.EAST, 2);
 
     @Test
@@ -68,15 +69,16 @@ final class LeaderDirectoryTest {
 
     /** A running node hears nothing from the leader for 6 s, and then two delayed announcements of a deposed one. */
     @Test
-    @ExpectedFailure(messagePattern = "revision after the delayed claims")
-    void agreesOnRevisionAfterTwoDelayedClaimsWithoutEpochs() {
+    void agreesOnRevisionAfterTwoDelayedClaims() {
         var connectedDirectory = new LeaderDirectory(Site.EAST, 2);
         connectedDirectory.recordLocalLeader(0, 1, 9, 0);
         directory.recordLocalLeader(0, 1, 9, 0);
+        announceEpochs(connectedDirectory);
 
         directory.recordLocalLeader(0, 2, 2, Duration.ofSeconds(6).toNanos());
         directory.recordLocalLeader(0, 2, 2, Duration.ofSeconds(8).toNanos());
         directory.recordLocalLeader(0, 1, 9, Duration.ofSeconds(9).toNanos());
+        announceEpochs(connectedDirectory);
 
         assertThat(directory.getRevision())
                 .as("revision after the delayed claims")
@@ -92,5 +94,20 @@ final class LeaderDirectoryTest {
 
         directory.recordRemoteLeader(0, 2, 1, Duration.ofSeconds(6).toNanos());
         assertThat(directory.getLeader(Site.WEST, 0)).isEqualTo(2);
+    }
+
+    @Override
+    public long getWallNanos() {
+        return 0;
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return 0;
+    }
+
+    private void announceEpochs(LeaderDirectory receiver) {
+        var _ = directory.startEpochIfDue(this);
+        receiver.receiveEpochs(new NodeId(Site.EAST, 3), directory.getEpochs());
     }
 }
