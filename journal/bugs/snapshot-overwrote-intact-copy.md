@@ -12,5 +12,26 @@ the documents counted as lost, and the snapshot replaced the intact copies with 
 
 **Test.** `RecordRepairTest.takesMetadataFromReplicaThatCannotCatchUp`.
 
-**What remains.** The snapshot still overwrites the copy if the document changed in the entries that the replica lacks, or if the index of an
-earlier release has no version state for it yet.
+## A replica that lacks a change of the document
+
+The snapshot still overwrote a copy that lacked a later vector change or import, although its version and content were current.
+
+- **A vector change** keeps the CAS and the attributes, so the copy with the index's vector is identical.
+- **An import's** attributes are lost with the two damaged records. Once a snapshot is due, the leader keeps the copy without attributes, and
+  then logs an entry with a new CAS.
+
+| Option for the import | Verdict |
+|---|---|
+| The snapshot's receiver keeps its copy | The install replaces the whole partition, so the copy would need its own crash-safe file |
+| Only an entry replaces the metadata | It cannot commit if both followers wait for the snapshot, which waits for the record |
+| Only a local repair | A replica that later gets the import from a log has other attributes under the same CAS, and no importer learns of the loss |
+| Keep the copy's older attributes | They would pass for the acknowledged import |
+| Drop the attributes as soon as the search has failed | Loses an import that the replica would have received from the log |
+| A local repair when a snapshot is due, and then an entry | Chosen |
+
+**Tests.** `RecordRepairTest.keepsDocumentOfReplicaThatLacksImportAndNeedsSnapshot`, `keepsDocumentOfReplicaThatLacksVectorChangeAndNeedsSnapshot`
+and `keepsImportWhileReplicaThatLacksItNeedsNoSnapshot`.
+
+**What remains.** Without [version state](../index-version-state.md), nothing shows that the copy's version is current, and the snapshot replaces it
+(`keepsDocumentOfReplicaThatLacksLateImportAndNeedsSnapshot`, an expected failure). The index has none for a CAS that is 78 hours beyond its version,
+for a timestamp whose counter exceeds 255, and for an earlier release's record that the scrub has not read yet.

@@ -6,6 +6,7 @@ import static io.twinsite.simulation.ScenarioCluster.hasError;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinsite.model.Attributes;
 import io.twinsite.model.Content;
 import io.twinsite.model.Document;
 import io.twinsite.model.DocumentMetadata;
@@ -36,6 +37,7 @@ import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.storage.ScanOrder;
+import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -267,8 +269,7 @@ class RecordRepairTest {
     void takesMetadataFromReplicaThatCannotCatchUp() {
         scenario.cutLink();
         var leader = getLeader();
-        var laggingNode = listReplicas().getLast().node();
-        cluster.setFrameFilter((target, kind) -> target.equals(laggingNode.getId()) && kind == FrameKind.RAFT);
+        var laggingNode = isolateLastReplica();
         IntStream.range(0, 20).forEach(index -> scenario.putDocument(EAST, index));
 
         flipBits(eastNodes.stream().filter(node -> node != laggingNode).toList(), KEY_TEXT);
@@ -276,6 +277,78 @@ class RecordRepairTest {
         assertThat(leader.hasIntactDocuments()).isFalse();
         waitForRepairWithoutLoss(leader);
         assertThat(readBody(EAST)).isEqualTo(BODY);
+    }
+
+    @Test
+    void keepsDocumentOfReplicaThatLacksImportAndNeedsSnapshot() {
+        scenario.cutLink();
+        var laggingNode = isolateLastReplica();
+        importDocument();
+        var imported = readMetadata();
+
+        damageOthersAndSendSnapshot(laggingNode);
+
+        var repaired = readMetadata();
+        assertThat(repaired.version()).isEqualTo(imported.version());
+        assertThat(repaired.localAttributes()).isEqualTo(Attributes.EMPTY);
+        assertThat(repaired.cas()).isGreaterThan(imported.cas());
+        assertThat(repaired.changeSequence()).isGreaterThan(imported.changeSequence());
+    }
+
+    @Test
+    void keepsImportWhileReplicaThatLacksItNeedsNoSnapshot() {
+        scenario.cutLink();
+        var laggingNode = isolateLastReplica();
+        importDocument();
+        var imported = readMetadata();
+        var records = ReplicaRecovery.of(getLeader().partition()).getRecords();
+        var olderCopy = ReplicaRecovery.of(findReplica(laggingNode).partition())
+                .getRecords()
+                .readMetadataCopy(ScanOrder.getPosition(KEY));
+        var currentCopy = records.readMetadataCopy(ScanOrder.getPosition(KEY));
+        scheduler.runFor(SETTLING_DURATION);
+        flipBits(List.of(getLeader().node()), KEY_TEXT);
+        var repair = records.startRepair(ScanOrder.getPosition(KEY));
+        repair.refreshDamage();
+
+        repair.offerMetadata(olderCopy, true);
+
+        assertThat(repair.tryDropLostImport()).isFalse();
+        repair.offerMetadata(currentCopy, true);
+        repair.refreshDamage();
+        assertThat(readMetadata()).isEqualTo(imported);
+    }
+
+    @Test
+    void keepsDocumentOfReplicaThatLacksVectorChangeAndNeedsSnapshot() {
+        Runnable healLink = scenario.cutLink();
+        putDocument(WEST, NEW_BODY);
+        scheduler.runFor(SETTLING_DURATION);
+        putDocument(EAST, BODY);
+        importDocument();
+        scheduler.runFor(SETTLING_DURATION);
+        var laggingNode = isolateLastReplica();
+        healLink.run();
+        scenario.waitUntil(() -> readMetadata().vector().getEntry(WEST) > 0);
+        scenario.cutLink();
+        var expectedMetadata = readMetadata();
+
+        damageOthersAndSendSnapshot(laggingNode);
+
+        assertThat(readMetadata()).isEqualTo(expectedMetadata);
+    }
+
+    /** The index caches no CAS that is 78 hours beyond its version, so nothing shows that the copy's version is current. */
+    @Test
+    @ExpectedFailure(messagePattern = "DATA_LOST")
+    void keepsDocumentOfReplicaThatLacksLateImportAndNeedsSnapshot() {
+        cluster.getNodes().forEach(node -> node.stepClock(Duration.ofDays(4).toNanos()));
+        scheduler.runFor(SETTLING_DURATION);
+        scenario.cutLink();
+        var laggingNode = isolateLastReplica();
+        importDocument();
+
+        damageOthersAndSendSnapshot(laggingNode);
     }
 
     @Test
@@ -722,6 +795,43 @@ class RecordRepairTest {
         cluster.getNetwork().setCrossSiteBandwidth(64 << 10);
         flipBits(eastNodes, BODY);
         assertThat(getLeader().hasIntactDocuments()).isFalse();
+    }
+
+    private SimulatedNode isolateLastReplica() {
+        var node = listReplicas().getLast().node();
+        cluster.setFrameFilter((target, kind) -> target.equals(node.getId()) && kind == FrameKind.RAFT);
+        return node;
+    }
+
+    /** Checks that every replica then holds the same document, with its body. */
+    private void damageOthersAndSendSnapshot(SimulatedNode laggingNode) {
+        var otherNodes = eastNodes.stream().filter(node -> node != laggingNode).toList();
+        LogCompaction.compactLog(scenario, cluster.getGroup(EAST, KEY), otherNodes::contains);
+        scheduler.runFor(SETTLING_DURATION);
+        flipBits(otherNodes, KEY_TEXT);
+        assertThat(getLeader().hasIntactDocuments()).isFalse();
+        long commitIndex = getLeader().getRaftStatus().commitIndex();
+
+        cluster.setFrameFilter((_, _) -> false);
+        scenario.waitUntil(() -> findReplica(laggingNode).getRaftStatus().appliedIndex() >= commitIndex);
+        scheduler.runFor(SETTLING_DURATION);
+
+        assertThat(getDocument(EAST)).isInstanceOf(Response.Found.class);
+        assertThat(readBody(EAST)).isEqualTo(BODY);
+        scenario.waitUntil(() -> listReplicas().stream().allMatch(Replica::hasIntactDocuments));
+        assertThat(listReplicas())
+                .map(Replica::listDocuments)
+                .containsOnly(getLeader().listDocuments());
+    }
+
+    private void importDocument() {
+        var edit = new Update.Edit(List.of(AttributeEdit.ofUpsert("_import", "1")), null);
+        assertThat(scenario.executeRequest(EAST, new Request.Write(KEY, edit, Condition.EXISTS)))
+                .isInstanceOf(Response.Written.class);
+    }
+
+    private DocumentMetadata readMetadata() {
+        return ((Response.Found) getDocument(EAST)).document().metadata();
     }
 
     private void restartEast() {

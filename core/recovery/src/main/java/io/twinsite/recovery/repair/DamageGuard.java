@@ -68,6 +68,7 @@ public final class DamageGuard implements DamageCheck {
         this.lostDocuments = state.getCommitted().getLostDocuments();
         this.submitter = submitter;
         records.setOutcomeListener(position -> releaseWaiters(position, submitter));
+        records.setImportLossListener(this::replaceLostImport);
     }
 
     @Override
@@ -180,6 +181,7 @@ public final class DamageGuard implements DamageCheck {
     public void close() {
         isClosed = true;
         records.setOutcomeListener(_ -> {});
+        records.setImportLossListener(null);
         for (long position : List.copyOf(waitersByPosition.keySet())) {
             releaseWaiters(position, (_, callback) -> callback.accept(Replies.NOT_LEADER));
         }
@@ -221,6 +223,13 @@ public final class DamageGuard implements DamageCheck {
                 Math.max(clock.issueTimestamp(), floor + 1), state.getContext().getSite());
         putPlaceholder(key, version, version.timestamp());
         state.appendMutation(Mutation.Kind.VECTOR_EXCHANGE, key, version, VersionVector.EMPTY, Content.EMPTY);
+    }
+
+    // The entry gives every replica the same attributes, and tells importers through the CAS and the change feed.
+    private void replaceLostImport(Key key) {
+        if (!documents.getMetadata(key).deleted()) {
+            documents.advanceCas(key);
+        }
     }
 
     private void putPlaceholder(Key key, Version version, long cas) {

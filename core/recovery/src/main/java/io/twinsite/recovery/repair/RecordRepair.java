@@ -28,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A version identifies its content at both sites. Damaged metadata has no version, so the log identifies it: every
  * entry that changes a document replaces its record, so a record that was current at two applied indexes equals that of
  * any replica of the same history at an index between them. The same holds for the local attributes in a record
- * from which later writes inherit them. The copy of a replica that is behind is identical if it has the version state
- * that the index holds. That replica may be unable to catch up before the repair, because a snapshot needs the record.
+ * from which later writes inherit them.
+ *
+ * <p>A replica that is behind may be unable to catch up before the repair, because a snapshot needs the record. Its copy
+ * is completed from the version state that the index holds: with the same CAS it lacks at most a vector change, and
+ * with only the same version it lacks an import.
  */
 public final class RecordRepair implements LostDocuments.Loss {
     private static final int BACKLOG_BYTES_PER_ROUND = 1 << 20;
@@ -48,6 +51,10 @@ public final class RecordRepair implements LostDocuments.Loss {
     private long firstIndex;
     /** A copy from a replica that was ahead of this one. */
     private @Nullable MetadataCopy earlyCopy;
+    /** The current metadata without the local attributes, from a replica that lacks an import of this version. */
+    private @Nullable DocumentMetadata copyBeforeImport;
+    /** Whether a snapshot has waited for {@link #copyBeforeImport} since the last round ended. */
+    private boolean isSnapshotWaiting;
 
     private @Nullable Key key;
     private boolean isLost;
@@ -152,6 +159,31 @@ public final class RecordRepair implements LostDocuments.Loss {
     }
 
     /**
+     * Keeps the document without its local attributes if only a replica that lacks their import holds it, and a snapshot
+     * is due that would overwrite that copy. Returns whether it did. Requires that every other replica of this site
+     * answered the last round.
+     */
+    public boolean tryDropLostImport() {
+        inspectPosition();
+        boolean isDue = isSnapshotWaiting && records.isLeader();
+        isSnapshotWaiting = false;
+        if (!isDue || key == null || copyBeforeImport == null) {
+            return false;
+        }
+        documents.putMetadata(key, copyBeforeImport);
+        copyBeforeImport = null;
+        markStored();
+        records.onImportDropped(key);
+        return true;
+    }
+
+    /** Returns whether a snapshot may carry the document as lost. Otherwise it waits for the repair. */
+    boolean tryReleaseToSnapshot() {
+        isSnapshotWaiting = copyBeforeImport != null;
+        return isLostAtSite && !isSnapshotWaiting;
+    }
+
+    /**
      * Fails the requests for the document from now on, instead of delaying them. The repair may still succeed.
      *
      * @param haveAllReplicasAnswered whether every other replica of this site answered the last round
@@ -198,15 +230,18 @@ public final class RecordRepair implements LostDocuments.Loss {
                         Math.max(highestCopyTimestamp, metadata.version().timestamp()));
         wasMetadataOffered |=
                 isSameHistory && key != null && copy.metadataByKey().containsKey(key);
-        if (isSameHistory
-                && copy.recoveryEpoch() == records.getRecoveryEpoch()
-                && firstIndex > 0
-                && key != null
-                && copy.metadataByKey().containsKey(key)
-                && (copy.appliedIndex() >= firstIndex
-                        || matchesVersionState(key, copy.metadataByKey().get(key)))
-                && (earlyCopy == null || copy.appliedIndex() < earlyCopy.appliedIndex())) {
-            earlyCopy = copy;
+        DocumentMetadata offered = key == null ? null : copy.metadataByKey().get(key);
+        if (key == null
+                || offered == null
+                || !isSameHistory
+                || copy.recoveryEpoch() != records.getRecoveryEpoch()
+                || firstIndex == 0) {
+            return;
+        }
+        if (copy.appliedIndex() >= firstIndex) {
+            keepIfEarliest(copy);
+        } else {
+            offerOlderMetadata(key, offered, copy);
         }
     }
 
@@ -231,20 +266,36 @@ public final class RecordRepair implements LostDocuments.Loss {
         }
     }
 
-    // Every change of a document raises its CAS or its vector.
-    private boolean matchesVersionState(Key copyKey, DocumentMetadata copy) {
-        var view = new MetadataView();
-        if (!documents.tryReadVersionState(copyKey, view)) {
-            return false;
+    private void keepIfEarliest(MetadataCopy copy) {
+        if (earlyCopy == null || copy.appliedIndex() < earlyCopy.appliedIndex()) {
+            earlyCopy = copy;
         }
-        if (view.deleted()) {
-            view.setLocalAttributes(Attributes.EMPTY);
+    }
+
+    // Every change of a document, except that of its vector, raises its CAS.
+    private void offerOlderMetadata(Key copyKey, DocumentMetadata older, MetadataCopy copy) {
+        var indexed = new MetadataView();
+        if (!documents.tryReadVersionState(copyKey, indexed)
+                || !indexed.version().equals(older.version())
+                || indexed.deleted() != older.deleted()) {
+            return;
         }
-        DocumentMetadata indexed = view.toMetadata();
-        return indexed.version().equals(copy.version())
-                && indexed.vector().equals(copy.vector())
-                && indexed.cas() == copy.cas()
-                && indexed.deleted() == copy.deleted();
+        var completed = new DocumentMetadata(
+                older.version(),
+                indexed.vector(),
+                older.deleted(),
+                indexed.cas(),
+                older.changeSequence(),
+                older.localAttributes());
+        if (indexed.cas() == older.cas()) {
+            keepIfEarliest(new MetadataCopy(
+                    copy.recoveryEpoch(),
+                    copy.appliedIndex(),
+                    Map.of(copyKey, completed),
+                    copy.expiryMillisByTombstone()));
+        } else if (!older.deleted() && getVersion() == null) {
+            copyBeforeImport = completed.withLocalAttributes(Attributes.EMPTY);
+        }
     }
 
     // The other site cannot name a document that it has not received.
@@ -274,6 +325,9 @@ public final class RecordRepair implements LostDocuments.Loss {
         if (!isSameRecord || firstIndex == 0) {
             firstIndex = records.getTrustedIndex();
             earlyCopy = null;
+        }
+        if (!isSameRecord || (current != null && current.metadata() != null)) {
+            copyBeforeImport = null;
         }
         if (current != null && (!isSameRecord || current.key() != null)) {
             key = current.key();

@@ -31,6 +31,7 @@ public final class ReplicaRecords {
     private int unflushedCopyCount;
     private LongConsumer waitListener = _ -> {};
     private LongConsumer outcomeListener = _ -> {};
+    private @Nullable Consumer<Key> importLossListener;
     private LossVerifier lossVerifier = (_, _, onRefused) -> onRefused.accept("no other node can be asked for a copy");
 
     public ReplicaRecords(AppliedState state, ReplicatedLog log) {
@@ -86,10 +87,10 @@ public final class ReplicaRecords {
         return repairByPosition.computeIfAbsent(position, _ -> new RecordRepair(this, state.getStorage(), position));
     }
 
-    /** Returns the lost documents of which no replica has a copy that a snapshot could overwrite. */
+    /** Returns the lost documents of which no replica has a copy that the snapshot which starts now could overwrite. */
     public Set<Key> listKeysLostAtSite() {
         return repairByPosition.values().stream()
-                .filter(RecordRepair::isLostAtSite)
+                .filter(RecordRepair::tryReleaseToSnapshot)
                 .map(RecordRepair::getKey)
                 .filter(Objects::nonNull)
                 .collect(Collectors.toSet());
@@ -161,6 +162,19 @@ public final class ReplicaRecords {
     /** {@code listener} receives each position whose repair ends, or whose document counts as lost from now on. */
     void setOutcomeListener(LongConsumer listener) {
         outcomeListener = listener;
+    }
+
+    /** {@code listener} receives each key whose local attributes a repair has dropped. Only a leader has one. */
+    void setImportLossListener(@Nullable Consumer<Key> listener) {
+        importLossListener = listener;
+    }
+
+    boolean isLeader() {
+        return importLossListener != null;
+    }
+
+    void onImportDropped(Key key) {
+        Objects.requireNonNull(importLossListener).accept(key);
     }
 
     void flushCopy() {

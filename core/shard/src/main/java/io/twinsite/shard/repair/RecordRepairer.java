@@ -352,7 +352,8 @@ public final class RecordRepairer {
     }
 
     private void reportLoss(CopySearch search, long nowNanos) {
-        if (haveAllReplicasAnswered(search) && search.repair.tryDropLostAttributes()) {
+        if (haveAllReplicasAnswered(search)
+                && (search.repair.tryDropLostAttributes() || search.repair.tryDropLostImport())) {
             LOGGER.warn(
                     "no replica has an intact copy of a document's local attributes, so they are dropped: partition={}, key={}",
                     search.partition,

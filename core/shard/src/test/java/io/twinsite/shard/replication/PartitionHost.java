@@ -269,6 +269,12 @@ final class PartitionHost implements NodeClock, ReplicatedLog, SiteTime {
         context.flush();
     }
 
+    /** Runs {@code onCacheMiss} during the next read of each value that the engine's store holds now. */
+    void evictStoredValues(Runnable onCacheMiss) {
+        flushEngine();
+        engine.getStore().evictValues(_ -> onCacheMiss.run());
+    }
+
     void flushEngine() {
         engine.flushShards();
     }

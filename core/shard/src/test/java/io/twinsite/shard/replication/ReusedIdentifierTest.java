@@ -12,6 +12,7 @@ import io.twinsite.replicator.api.ReplicatorSettings;
 import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -210,15 +211,20 @@ class ReusedIdentifierTest {
     }
 
     @Test
-    void recordsWriteWithReissuedVersionOfRecordedLoser() {
-        var backup = createBackupWithLock();
-        pair.setLinkStalled(true);
-        pair.west.writeDocument("pallet", "winner");
-        restored.writeDocument("pallet", "forgotten");
-        pair.advanceTime(Duration.ofSeconds(3));
+    void loadsRecordOfReissuedVersionBeforeComparingIt() {
+        reissueVersion(forgetRecordedLoser());
+        var cacheMissMethods = new HashSet<String>();
+        pair.west.evictStoredValues(
+                () -> StackWalker.getInstance().forEach(frame -> cacheMissMethods.add(frame.getMethodName())));
+
         pair.waitUntilConverged();
 
-        reissueVersion(backup);
+        assertThat(cacheMissMethods).doesNotContain("isOtherLoser").contains("tryPrepareMutation");
+    }
+
+    @Test
+    void recordsWriteWithReissuedVersionOfRecordedLoser() {
+        reissueVersion(forgetRecordedLoser());
         pair.waitUntilConverged();
 
         assertThat(restored.readDocuments().get("pallet").body()).isEqualTo("winner");
@@ -542,6 +548,16 @@ class ReusedIdentifierTest {
         restored.lockDocument("pallet", Duration.ofSeconds(2));
         pair.advanceTime(Duration.ofMillis(200));
         return restored.createBackup();
+    }
+
+    private PartitionHost.Backup forgetRecordedLoser() {
+        var backup = createBackupWithLock();
+        pair.setLinkStalled(true);
+        pair.west.writeDocument("pallet", "winner");
+        restored.writeDocument("pallet", "forgotten");
+        pair.advanceTime(Duration.ofSeconds(3));
+        pair.waitUntilConverged();
+        return backup;
     }
 
     /** Returns a backup that precedes a shipped write, and holds the lock behind which that write waited. */

@@ -177,7 +177,7 @@ public final class MemoryKeyValueStore implements KeyValueStore, KeyValueStore.B
     }
 
     /** Evicts every value. {@code listener} receives the size of each at its next read. */
-    synchronized void evictValues(LongConsumer listener) {
+    public synchronized void evictValues(LongConsumer listener) {
         values.values().forEach(value -> evictedValues.put(value, listener));
     }
 
