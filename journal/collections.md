@@ -48,7 +48,8 @@ partition polls.
 
 ## An unknown bucket
 
-The port answered `NOT_FOUND`, which both SDKs take for a node that has not opened the bucket yet. Couchbase answers `NO_ACCESS`. With that,
+The port answered `NOT_FOUND`, which both SDKs take for a node that has not opened the bucket yet. Couchbase answers `NO_ACCESS`, or `NOT_FOUND` to a user with a role on every bucket
+(`select_bucket_executor.cc` in kv_engine). With `NO_ACCESS`,
 the Node.js SDK reports `BucketNotFoundError` in 7 ms, except for calls that it queued while it was opening the bucket. The Java SDK's source retries
 every failure to load a bucket's configuration without limit, so its data calls time out against any server that refuses the bucket.
 

@@ -51,7 +51,28 @@ Three corrections come from reasoning alone:
 - "It never replaces a live write" holds only for a live write with a higher timestamp. If the source's clock is ahead, a late
   copy can beat a write made after the switch, so `migrate` calls a switch safe only once both sites hold every copy.
 - Rule 10 assumes that a site's own timestamps rise with its stream (`RETAINED_TIMESTAMP`). A migrated write that a restore
-  forgets, and that a later write displaces, therefore gets no `recovery` record. The source still holds it.
+  forgets, and that a later write displaces, therefore got no `recovery` record; see the next section.
+
+### A migrated write that a restore forgets
+
+We first accepted the missing record, because the source still holds the write. But the source is switched off after a migration. A migrated write now counts as a
+return of the hybrid clock (`ClockHistory`), which already handles timestamps that do not rise with the stream. If a restore forgets the return's ID, the
+merge no longer trusts `RETAINED_TIMESTAMP`, and records every version that the restored site replaces. `RestoredSiteTest` has the case.
+
+Each return is a control entry in the stream. These counts are from the nodes' metrics, for one `load` of 50,000 documents of about 220 bytes each way (2 x 3 nodes, 16 partitions):
+
+| Per document | Without `source_timestamp` | With it |
+|---|--:|--:|
+| Stream entries | 1.00 | 2.00 |
+| Bytes on the link | 121 | 154 |
+
+The 33 bytes include the longer encoding of timestamps that are not in order. By the mutation format, the entry takes about 70 bytes in the log and the backlog of each
+replica, until the other site acknowledges it. It shares the write's Raft entry, so it adds no round and no sync. CPU time was not compared, and other writes pay nothing.
+
+One return per second, as for imports, would save nearly all of that. But a backup could then hold a return's ID and miss a later write that it covers.
+
+With migration forced on in every seed, 3,000 seeds from 0 had no wrong conflict count. Seed 492 once had one, at a commit that was not recorded. It passes at
+the first commit with migrated writes too, so its cause is unknown.
 
 ### A cluster that has already purged tombstones
 
@@ -73,6 +94,28 @@ reproduced; Couchbase's expiration was found by reading. A Twinsite source is no
 it with a write 1 ns later. That lost the last write to a document that was dated 5 s ahead. A CAS within 65,536 ns of the revision is therefore used instead.
 The write is still skipped if the source has raised that document's CAS by more, as it does after a restart without its link.
 
-Couchbase's expiration is dated just after the source's last write, once a safe switch has been reported. Doing so from the start failed: a run without its
-checkpoint knew no last write, and kept an older copy for ever. Skipping expirations has the same fault. Couchbase's import cannot be told from a write
-without marking copies in the record format, so applications may not write at the target until its importers have stopped.
+Couchbase's expiration was at first dated just after the source's last write, once a safe switch has been reported. Doing so from the start failed: a run without its
+checkpoint knew no last write, and kept an older copy for ever. Skipping expirations has the same fault. We also believed that Couchbase's import cannot be told from a write.
+That was wrong: Sync Gateway stores the import's CAS and that of the last write in `_mou` (`computeMetadataOnlyUpdate` in its source). `_vv` is not read.
+
+### Protecting applications' writes
+
+Comparing timestamps left two losses. A run without its checkpoint dated Couchbase's expirations by their CAS, and deleted writes made after the switch.
+Any write that the source took after the switch replaced an earlier one here, without a conflict record.
+
+| Option | Result |
+|---|---|
+| Mark copies, in the record or in a local attribute, and replace only those | Not built. It is exact, but the mark must survive tombstones, merges and rebuilds, which changes the link's format |
+| Store the switch in a document at the target | Not built. Clients cannot write `_system`, and any other document shows in counts and exports |
+| Stop at any write after `safe to switch` | A source with pauses between writes would stop the command again and again |
+| Date later changes with a counter above the last copy | A replay after a crash gets other numbers, so a newer change can lose to its predecessor's copy |
+| **Date them at the switch plus their sequence number, and refuse a target with documents if there is no checkpoint** | Chosen. A replay gets the same timestamp. An override above the purge floor would break the order, so it is off for these changes |
+
+### Rollbacks
+
+Removing what the source lost needs the same mark, and a version below the present one, which P2 forbids. So a rollback now stops the command at once.
+Two more faults showed while reading that path. A source that had failed over reported a last sequence below the checkpoint's, which counted as
+nothing remaining, so `safe to switch` could precede the rollback request. And resuming at Couchbase's rollback sequence left the offset at 0 for ever.
+
+A change that is copied after the last checkpoint and then lost gets no rollback request. The client's persistence polling would prevent most such
+losses. It is off, because it depends on replicas' answers that no available source could test.

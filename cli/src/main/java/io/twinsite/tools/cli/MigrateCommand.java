@@ -2,7 +2,6 @@ package io.twinsite.tools.cli;
 
 import io.twinsite.protocol.config.ClusterFile;
 import io.twinsite.tools.Polling;
-import io.twinsite.tools.ToolException;
 import io.twinsite.tools.migrate.Migration;
 import io.twinsite.tools.migrate.MigrationSettings;
 import io.twinsite.tools.migrate.MigrationStatus;
@@ -69,12 +68,17 @@ final class MigrateCommand implements Runnable {
     private boolean exitsWhenSafe;
 
     @Option(
+            names = "--overwrite",
+            description = "Start without a checkpoint although the target has documents. Copies replace older writes.")
+    private boolean overwritesTarget;
+
+    @Option(
             names = "--override-purges",
             description =
                     "Copy documents that are older than the target's purged tombstones, which can undo such a delete.")
     private boolean overridesPurges;
 
-    @Option(names = "--accept-rollbacks", description = "Report a safe switch although the source has rolled back.")
+    @Option(names = "--accept-rollbacks", description = "Continue although the source has rolled back.")
     private boolean acceptsRollbacks;
 
     @Override
@@ -99,7 +103,13 @@ final class MigrateCommand implements Runnable {
                         .resolveStateDirectory("migrations")
                         .resolve(URLEncoder.encode(source.bucket(), StandardCharsets.UTF_8) + ".json");
         var settings = new MigrationSettings(
-                source, siteOptions.resolveSite(clusterOptions), file, quietPeriod, overridesPurges, acceptsRollbacks);
+                source,
+                siteOptions.resolveSite(clusterOptions),
+                file,
+                quietPeriod,
+                overwritesTarget,
+                overridesPurges,
+                acceptsRollbacks);
         try (var migration = new Migration(cluster, settings)) {
             migration.startCopying();
             reportProgress(migration);
@@ -115,10 +125,6 @@ final class MigrateCommand implements Runnable {
             }
             if (exitsWhenSafe && status.state() == State.SAFE_TO_SWITCH) {
                 return;
-            }
-            if (exitsWhenSafe && status.state() == State.ROLLED_BACK) {
-                throw new ToolException(
-                        "%s: partitions=%s".formatted(status.state().getDescription(), status.rolledBackPartitions()));
             }
             previous = status;
             Polling.sleep(POLL_INTERVAL);

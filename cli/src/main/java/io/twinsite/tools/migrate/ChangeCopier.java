@@ -2,6 +2,7 @@ package io.twinsite.tools.migrate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.couchbase.client.dcp.Client;
 import com.couchbase.client.dcp.highlevel.CollectionCreated;
 import com.couchbase.client.dcp.highlevel.DatabaseChangeListener;
 import com.couchbase.client.dcp.highlevel.Deletion;
@@ -10,7 +11,6 @@ import com.couchbase.client.dcp.highlevel.Mutation;
 import com.couchbase.client.dcp.highlevel.Rollback;
 import com.couchbase.client.dcp.highlevel.SeqnoAdvanced;
 import com.couchbase.client.dcp.highlevel.StreamFailure;
-import com.couchbase.client.dcp.state.SessionState;
 import io.twinsite.model.Attributes;
 import io.twinsite.model.CollectionName;
 import io.twinsite.model.Content;
@@ -22,6 +22,7 @@ import io.twinsite.tools.api.CollectionClient;
 import io.twinsite.tools.kv.KvClient;
 import io.twinsite.tools.kv.KvRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -35,16 +36,16 @@ final class ChangeCopier implements DatabaseChangeListener {
 
     private static final int MAX_REQUEST_COUNT = 4096;
 
-    /** Couchbase's own collections. */
-    private static final String SYSTEM_SCOPE = "_system";
+    /** Has the store's own collections, in Couchbase and in Twinsite. */
+    static final String SYSTEM_SCOPE = "_system";
 
     private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
-    private final SessionState session;
+    private final Client source;
     private final KvClient target;
     private final CollectionClient collections;
     private final CopiedOffsets offsets;
-    private final boolean overridesPurges;
+    private final MigrationSettings settings;
     private final Semaphore requestPermits = new Semaphore(MAX_REQUEST_COUNT);
     private final AtomicLong copiedCount = new AtomicLong();
     private final AtomicLong skippedCount = new AtomicLong();
@@ -52,16 +53,16 @@ final class ChangeCopier implements DatabaseChangeListener {
     private volatile long lastWriteNanos = System.nanoTime();
 
     ChangeCopier(
-            SessionState session,
+            Client source,
             KvClient target,
             CollectionClient collections,
             CopiedOffsets offsets,
-            boolean overridesPurges) {
-        this.session = session;
+            MigrationSettings settings) {
+        this.source = source;
         this.target = target;
         this.collections = collections;
         this.offsets = offsets;
-        this.overridesPurges = overridesPurges;
+        this.settings = settings;
     }
 
     long getCopiedCount() {
@@ -82,6 +83,16 @@ final class ChangeCopier implements DatabaseChangeListener {
         ToolException exception = failure.get();
         if (exception != null) {
             throw exception;
+        }
+    }
+
+    /** Stops if the source has ever rolled back, unless the settings accept that. */
+    void checkRollbacks() {
+        List<Integer> partitions = offsets.getRolledBackPartitions();
+        if (!partitions.isEmpty() && !settings.acceptsRollbacks()) {
+            stopCopying(new ToolException(
+                    "the source rolled back, so the target may hold documents and versions that the source lacks; migrate"
+                            + " into an empty cluster, or pass --accept-rollbacks: partitions=" + partitions));
         }
     }
 
@@ -107,7 +118,10 @@ final class ChangeCopier implements DatabaseChangeListener {
     /** Creates the collection even if it stays empty. One that has been dropped since is not in the manifest. */
     @Override
     public void onCollectionCreated(CollectionCreated event) {
-        var info = session.get(event.getVbucket()).getCollectionsManifest().getCollection(event.getCollectionId());
+        var info = source.sessionState()
+                .get(event.getVbucket())
+                .getCollectionsManifest()
+                .getCollection(event.getCollectionId());
         if (info != null && !info.scope().name().equals(SYSTEM_SCOPE)) {
             collections.createIfAbsent(CollectionName.of(info.scope().name(), info.name()));
         }
@@ -115,8 +129,13 @@ final class ChangeCopier implements DatabaseChangeListener {
 
     @Override
     public void onRollback(Rollback rollback) {
-        offsets.recordRollback(rollback.getVbucket());
-        rollback.resume();
+        int partition = rollback.getVbucket();
+        offsets.recordRollback(partition);
+        checkRollbacks();
+        if (settings.acceptsRollbacks()) {
+            // From the requested sequence, the source would not repeat the versions that the lost changes had replaced.
+            new Rollback(source, partition, 0, cause -> onFailure(new StreamFailure(partition, cause))).resume();
+        }
     }
 
     @Override
@@ -155,7 +174,9 @@ final class ChangeCopier implements DatabaseChangeListener {
         var collection = CollectionName.of(
                 change.getCollection().scope().name(), change.getCollection().name());
         Key key = Key.of(collection, change.getKey());
-        long timestamp = offsets.selectTimestamp(change.getCas(), change.getRevision(), isExpiration(change));
+        long sourceTimestamp = SourceTimestamps.selectTimestamp(change);
+        long timestamp =
+                offsets.limitTimestamp(sourceTimestamp, change.getOffset().getSeqno());
         if (!(change instanceof Mutation mutation)) {
             return KvRequest.ofMigration(key, null, timestamp);
         }
@@ -168,7 +189,9 @@ final class ChangeCopier implements DatabaseChangeListener {
                 change.getContent(),
                 Attributes.fromMap(attributes),
                 expiryMillis);
-        return KvRequest.ofMigration(key, content, timestamp, overridesPurges);
+        // An override would date the copy above the key's later changes if those are limited too.
+        return KvRequest.ofMigration(
+                key, content, timestamp, settings.overridesPurges() && timestamp == sourceTimestamp);
     }
 
     private void sendRequest(KvRequest request, DocumentChange change, Runnable completion) {
@@ -197,13 +220,9 @@ final class ChangeCopier implements DatabaseChangeListener {
     }
 
     private void recordActivity(DocumentChange change) {
-        if (!isExpiration(change)) {
+        if (!SourceTimestamps.isExpiration(change)) {
             lastWriteNanos = System.nanoTime();
         }
-    }
-
-    private static boolean isExpiration(DocumentChange change) {
-        return change instanceof Deletion deletion && deletion.isDueToExpiration();
     }
 
     private void reportFailure(DocumentChange change, String cause) {
@@ -215,7 +234,8 @@ final class ChangeCopier implements DatabaseChangeListener {
         return switch (response.partitionOrStatus()) {
             case KvStatus.BELOW_PURGE_FLOOR ->
                 "the target has purged newer tombstones, and cannot tell whether one was of this key; pass"
-                        + " --override-purges if no application has deleted the source's documents at the target";
+                        + " --override-purges if no application has deleted the source's documents at the target,"
+                        + " and start without the checkpoint if it has recorded a safe switch";
             case KvStatus.UNKNOWN_COMMAND -> "the target's release does not support migration";
             default -> "status 0x%02x, %s".formatted(response.partitionOrStatus(), new String(response.value(), UTF_8));
         };

@@ -13,17 +13,11 @@ import java.util.TreeSet;
 
 /** Tracks up to where each source partition is copied, although copies complete in any order. Thread-safe. */
 final class CopiedOffsets {
-    /** Couchbase's revisions are 48-bit counters. Twinsite's are the timestamps of its versions. */
-    private static final long MIN_TIMESTAMP_REVISION = 1L << 48;
-
-    /** A CAS that exceeds its revision by less has counted upward from a timestamp, and does not come from the clock. */
-    private static final long MAX_CAS_INCREMENT = 1 << 16;
-
     private final String sourceBucket;
     private final Map<Integer, PartitionState> partitions = new HashMap<>();
     private final Set<Integer> rolledBackPartitions;
-    private long lastWriteCas;
-    private boolean wasSafe;
+    private long highestTimestamp;
+    private long switchTimestamp;
 
     private static final class PartitionState {
         final Queue<PendingChange> pendingChanges = new ArrayDeque<>();
@@ -41,8 +35,8 @@ final class CopiedOffsets {
 
     CopiedOffsets(MigrationCheckpoint checkpoint) {
         sourceBucket = checkpoint.sourceBucket();
-        lastWriteCas = checkpoint.lastWriteCas();
-        wasSafe = checkpoint.wasSafe();
+        highestTimestamp = checkpoint.highestTimestamp();
+        switchTimestamp = checkpoint.switchTimestamp();
         rolledBackPartitions = new TreeSet<>(checkpoint.rolledBackPartitions());
         checkpoint.offsets().forEach((partition, offset) -> getState(partition).copiedOffset = offset.toStreamOffset());
     }
@@ -56,33 +50,34 @@ final class CopiedOffsets {
     }
 
     /**
-     * Returns the timestamp of a change's copy. An import or an expiration has a new CAS although no application wrote,
-     * and must not beat a write at the target. Couchbase does not tell which version expired, so from the switch on its
-     * expiration is dated just after the source's last write.
+     * Returns the timestamp of a change's copy. Once a safe switch has been reported, applications may write at the target,
+     * so later changes are dated just after the source's last activity before it. The sequence keeps them in order, and
+     * dates a replay like the original.
      */
-    synchronized long selectTimestamp(long cas, long revision, boolean isExpiration) {
-        if (revision >= MIN_TIMESTAMP_REVISION) {
-            // The winner of a tie and the next write can share a revision, but not a CAS.
-            if (cas - revision < MAX_CAS_INCREMENT) {
-                return cas;
-            }
-            return isExpiration ? revision + 1 : revision;
+    synchronized long limitTimestamp(long sourceTimestamp, long sequence) {
+        if (switchTimestamp != MigrationCheckpoint.NO_SWITCH) {
+            return Math.min(sourceTimestamp, switchTimestamp + sequence);
         }
-        if (isExpiration) {
-            return wasSafe ? Math.min(cas, lastWriteCas + 1) : cas;
-        }
-        lastWriteCas = Math.max(lastWriteCas, cas);
-        return cas;
+        highestTimestamp = Math.max(highestTimestamp, sourceTimestamp);
+        return sourceTimestamp;
     }
 
-    synchronized void recordSafeSwitch() {
-        wasSafe = true;
+    /** Returns the first safe switch's timestamp. The source has taken no write since {@code quietTimestamp}. */
+    synchronized long recordSafeSwitch(long quietTimestamp) {
+        if (switchTimestamp == MigrationCheckpoint.NO_SWITCH) {
+            switchTimestamp = Math.max(highestTimestamp, quietTimestamp);
+        }
+        return switchTimestamp;
     }
 
     /** Forgets the partition's offset and its pending changes. */
     synchronized void recordRollback(int partition) {
         partitions.remove(partition);
         rolledBackPartitions.add(partition);
+    }
+
+    synchronized List<Integer> getRolledBackPartitions() {
+        return List.copyOf(rolledBackPartitions);
     }
 
     synchronized StreamOffset getOffset(int partition) {
@@ -104,10 +99,10 @@ final class CopiedOffsets {
                 MigrationCheckpoint.FORMAT_VERSION,
                 sourceBucket,
                 offsets,
-                List.copyOf(rolledBackPartitions),
+                getRolledBackPartitions(),
                 List.of(),
-                lastWriteCas,
-                wasSafe);
+                highestTimestamp,
+                switchTimestamp);
     }
 
     private synchronized void markCopied(PartitionState state, PendingChange change) {

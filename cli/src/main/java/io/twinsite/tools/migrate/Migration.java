@@ -16,8 +16,11 @@ import io.twinsite.tools.api.ApiRequest;
 import io.twinsite.tools.api.CollectionClient;
 import io.twinsite.tools.kv.KvClient;
 import io.twinsite.tools.migrate.MigrationStatus.State;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +45,7 @@ public final class Migration implements AutoCloseable {
     private final ApiClient api;
     private final TargetHistory targetHistory;
     private final ChangeCopier copier;
+    private final SourceAuthenticator authenticator;
     private final Client source;
     private @Nullable SourceEnd oldestEnd;
 
@@ -55,25 +59,26 @@ public final class Migration implements AutoCloseable {
         this.settings = settings;
         var checkpoint = MigrationCheckpoint.readFile(
                 settings.checkpointFile(), settings.source().bucket());
-        checkpoint.writeFile(settings.checkpointFile());
         offsets = new CopiedOffsets(checkpoint);
         target = KvClient.connect(eventLoops.next(), cluster, settings.site());
         api = ApiClient.forSite(cluster, settings.site());
         targetHistory = new TargetHistory(api, checkpoint.targetCursors(), settings.checkpointFile());
-        source = createClient(settings.source());
-        copier = new ChangeCopier(
-                source.sessionState(), target, new CollectionClient(api), offsets, settings.overridesPurges());
+        authenticator = new SourceAuthenticator(settings.source());
+        source = createClient(settings.source(), authenticator);
+        copier = new ChangeCopier(source, target, new CollectionClient(api), offsets, settings);
         source.listener(copier, FlowControlMode.MANUAL);
     }
 
     /** Connects to the source, and opens its streams in the background. */
     public void startCopying() {
-        try {
-            source.connect().block();
-        } catch (RuntimeException exception) {
-            throw new ToolException(
-                    "cannot open the source; check its address, bucket and credentials: source=" + settings.source(),
-                    exception);
+        copier.checkRollbacks();
+        copier.requireNoFailure();
+        connectSource();
+        if (!Files.exists(settings.checkpointFile())) {
+            if (!settings.overwritesTarget()) {
+                targetHistory.requireNoDocuments();
+            }
+            offsets.createCheckpoint().writeFile(settings.checkpointFile());
         }
         var startOffsets = new HashMap<Integer, StreamOffset>();
         for (int partition = 0; partition < source.numPartitions(); partition++) {
@@ -88,16 +93,24 @@ public final class Migration implements AutoCloseable {
 
     /** Saves the checkpoint and compares it with the source, or throws why the migration has stopped. */
     public MigrationStatus pollStatus() {
+        MigrationCheckpoint earlierCheckpoint = offsets.createCheckpoint();
         SourceEnd end = fetchSourceEnd();
         Long remainingCount = end == null ? null : recordSourceEnd(end);
         MigrationCheckpoint checkpoint = offsets.createCheckpoint();
         List<String> cursors = targetHistory.tryAdvanceCursors();
-        State state = end == null
-                ? State.SOURCE_UNREACHABLE
-                : cursors == null ? State.TARGET_UNREACHABLE : judgeState(checkpoint);
-        if (state == State.SAFE_TO_SWITCH && !checkpoint.wasSafe()) {
-            offsets.recordSafeSwitch();
-            checkpoint = checkpoint.withSafeSwitch();
+        State state;
+        if (end == null) {
+            state = State.SOURCE_UNREACHABLE;
+        } else if (cursors == null) {
+            state = State.TARGET_UNREACHABLE;
+        } else {
+            // The source asks for the rollback only once the client has opened the stream again.
+            state = earlierCheckpoint.isAheadOf(end.sequences()) ? State.SOURCE_BEHIND : judgeState();
+        }
+        if (state == State.SAFE_TO_SWITCH) {
+            Instant quietStart = Instant.now().minus(settings.quietPeriod());
+            checkpoint = checkpoint.withSwitchTimestamp(
+                    offsets.recordSafeSwitch(ChronoUnit.NANOS.between(Instant.EPOCH, quietStart)));
         }
         if (cursors != null) {
             checkpoint.withTargetCursors(cursors).writeFile(settings.checkpointFile());
@@ -109,7 +122,7 @@ public final class Migration implements AutoCloseable {
                 copier.getSkippedCount(),
                 remainingCount,
                 caughtUpNanos == null ? null : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - caughtUpNanos),
-                checkpoint.rolledBackPartitions());
+                offsets.getRolledBackPartitions());
     }
 
     @Override
@@ -122,11 +135,26 @@ public final class Migration implements AutoCloseable {
         KvClient.shutDownEventLoops(eventLoops);
     }
 
-    private static Client createClient(MigrationSettings.Source source) {
+    private void connectSource() {
+        String refusal;
+        try {
+            refusal = Mono.firstWithSignal(
+                            authenticator.getRefusal(), source.connect().cast(String.class))
+                    .block();
+        } catch (RuntimeException exception) {
+            throw new ToolException(
+                    "cannot open the source; check its address and bucket: source=" + settings.source(), exception);
+        }
+        if (refusal != null) {
+            throw new ToolException("%s: source=%s".formatted(refusal, settings.source()));
+        }
+    }
+
+    private static Client createClient(MigrationSettings.Source source, SourceAuthenticator authenticator) {
         Path caFile = source.caFile();
         return Client.builder()
                 .connectionString(source.connectionString())
-                .credentials(source.username(), source.password())
+                .authenticator(authenticator)
                 .bucket(source.bucket())
                 .collectionsAware(true)
                 .xattrs(true)
@@ -169,7 +197,7 @@ public final class Migration implements AutoCloseable {
         return remainingCount;
     }
 
-    private State judgeState(MigrationCheckpoint checkpoint) {
+    private State judgeState() {
         if (caughtUpNanos == null) {
             return State.COPYING;
         }
@@ -179,9 +207,6 @@ public final class Migration implements AutoCloseable {
         if (!isCurrent
                 || caughtUpNanos - lastWriteNanos < settings.quietPeriod().toNanos()) {
             return State.FOLLOWING;
-        }
-        if (!checkpoint.rolledBackPartitions().isEmpty() && !settings.acceptsRollbacks()) {
-            return State.ROLLED_BACK;
         }
         return hasOtherSiteReceived(lastWriteNanos) ? State.SAFE_TO_SWITCH : State.REPLICATING;
     }

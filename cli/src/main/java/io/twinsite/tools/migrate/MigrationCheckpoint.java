@@ -20,8 +20,8 @@ import java.util.Objects;
  *
  * @param offsets by source partition; the others start at their beginning
  * @param targetCursors positions in the target's change feed that follow those commits
- * @param lastWriteCas the highest CAS of the source's changes other than expirations
- * @param wasSafe whether a safe switch has been reported, after which applications may write at the target
+ * @param highestTimestamp the highest timestamp of a copy before the switch
+ * @param switchTimestamp follows the copies, and precedes the applications' writes, of the first safe switch
  */
 record MigrationCheckpoint(
         int formatVersion,
@@ -29,9 +29,10 @@ record MigrationCheckpoint(
         Map<Integer, Offset> offsets,
         List<Integer> rolledBackPartitions,
         List<String> targetCursors,
-        @DecimalString long lastWriteCas,
-        boolean wasSafe) {
-    static final int FORMAT_VERSION = 1;
+        @DecimalString long highestTimestamp,
+        @DecimalString long switchTimestamp) {
+    static final int FORMAT_VERSION = 2;
+    static final long NO_SWITCH = 0;
 
     record Offset(@DecimalString long uuid, long sequence, long snapshotStart, long snapshotEnd, long manifestId) {
         static Offset fromStreamOffset(StreamOffset offset) {
@@ -51,7 +52,7 @@ record MigrationCheckpoint(
     /** Returns an empty checkpoint if there is no file. Throws for any other content, so that the file is not overwritten. */
     static MigrationCheckpoint readFile(Path file, String sourceBucket) {
         if (!Files.exists(file)) {
-            return new MigrationCheckpoint(FORMAT_VERSION, sourceBucket, Map.of(), List.of(), List.of(), 0, false);
+            return new MigrationCheckpoint(FORMAT_VERSION, sourceBucket, Map.of(), List.of(), List.of(), 0, NO_SWITCH);
         }
         String message = "not a migration's checkpoint for source_bucket=%s; delete it to start again: file=%s"
                 .formatted(sourceBucket, file);
@@ -70,18 +71,18 @@ record MigrationCheckpoint(
 
     MigrationCheckpoint withTargetCursors(List<String> cursors) {
         return new MigrationCheckpoint(
-                formatVersion, sourceBucket, offsets, rolledBackPartitions, cursors, lastWriteCas, wasSafe);
+                formatVersion, sourceBucket, offsets, rolledBackPartitions, cursors, highestTimestamp, switchTimestamp);
     }
 
-    MigrationCheckpoint withSafeSwitch() {
+    MigrationCheckpoint withSwitchTimestamp(long timestamp) {
         return new MigrationCheckpoint(
-                formatVersion,
-                sourceBucket,
-                offsets,
-                rolledBackPartitions,
-                targetCursors,
-                lastWriteCas,
-                /* wasSafe= */ true);
+                formatVersion, sourceBucket, offsets, rolledBackPartitions, targetCursors, highestTimestamp, timestamp);
+    }
+
+    /** Returns whether this checkpoint is past the end of a partition, so that the source has lost changes. */
+    boolean isAheadOf(Map<Integer, Long> endSequences) {
+        return offsets.entrySet().stream()
+                .anyMatch(entry -> entry.getValue().sequence() > endSequences.getOrDefault(entry.getKey(), 0L));
     }
 
     void writeFile(Path file) {

@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param site the target site that receives the writes
  * @param quietPeriod how long the source must be without writes before a switch is safe
- * @param acceptsRollbacks whether a switch can be safe although the source has asked for a rollback
+ * @param overwritesTarget whether a run without a checkpoint may start although the target has documents
+ * @param acceptsRollbacks whether to continue although the source has asked for a rollback
  */
 public record MigrationSettings(
         Source source,
         String site,
         Path checkpointFile,
         Duration quietPeriod,
+        boolean overwritesTarget,
         boolean overridesPurges,
         boolean acceptsRollbacks) {
     /** A bucket of a Couchbase cluster or a Twinsite site. A {@code couchbases://} connection string selects TLS. */

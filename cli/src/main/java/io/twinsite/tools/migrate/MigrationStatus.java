@@ -23,7 +23,7 @@ public record MigrationStatus(
         TARGET_UNREACHABLE("the target does not answer for every partition"),
         COPYING("copying"),
         FOLLOWING("following; stop the source's writers to switch"),
-        ROLLED_BACK("the source rolled back, so the target may hold documents that it lacks; see --accept-rollbacks"),
+        SOURCE_BEHIND("the source lacks changes that it has sent, and may roll back"),
         REPLICATING("waiting for the other site"),
         SAFE_TO_SWITCH("safe to switch");
 

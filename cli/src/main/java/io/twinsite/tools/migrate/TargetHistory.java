@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Detects that the target site has gone backward or is another one, because that expires its change feed's cursors. */
+/** Reads the target site's change feed. Its cursors expire if the site has gone backward or is another one. */
 final class TargetHistory {
     private final ApiClient api;
     private final Path checkpointFile;
@@ -22,6 +22,18 @@ final class TargetHistory {
         this.api = api;
         this.cursors = cursors;
         this.checkpointFile = checkpointFile;
+    }
+
+    /** Throws if the site has a document or a tombstone, because nothing tells a copy from an application's write. */
+    void requireNoDocuments() {
+        api.streamJsonLines(ApiRequest.get(ApiPaths.CHANGES), ChangeJson.class, line -> {
+            if (line.collection() == null || !line.collection().startsWith(ChangeCopier.SYSTEM_SCOPE + ".")) {
+                throw new ToolException(("the target has documents and there is no checkpoint, so copies could replace"
+                                + " applications' writes; name the earlier run's --checkpoint, or pass --overwrite if no"
+                                + " application writes the source's keys at the target: key=%s, file=%s")
+                        .formatted(line.key(), checkpointFile));
+            }
+        });
     }
 
     /** Returns the present cursors, or null if the site is unavailable. Throws if the previous ones have expired. */
@@ -38,8 +50,9 @@ final class TargetHistory {
         } catch (ToolException exception) {
             if (exception instanceof ApiException problem && problem.getCode() == ProblemCode.CURSOR_EXPIRED) {
                 throw new ToolException(
-                        "the target may have lost copied documents, or is another site; delete the checkpoint to copy"
-                                + " everything again: file=" + checkpointFile,
+                        "the target may have lost copied documents, or is another site; unless applications have"
+                                + " switched, delete the checkpoint and pass --overwrite to copy everything again: file="
+                                + checkpointFile,
                         exception);
             }
             return null;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.couchbase.client.dcp.highlevel.SnapshotMarker;
 import com.couchbase.client.dcp.highlevel.StreamOffset;
-import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +19,13 @@ class CopiedOffsetsTest {
     private static final String BUCKET = "shipments";
 
     private final CopiedOffsets offsets = new CopiedOffsets(new MigrationCheckpoint(
-            MigrationCheckpoint.FORMAT_VERSION, BUCKET, Map.of(), List.of(), List.of(), 0, false));
+            MigrationCheckpoint.FORMAT_VERSION,
+            BUCKET,
+            Map.of(),
+            List.of(),
+            List.of(),
+            0,
+            MigrationCheckpoint.NO_SWITCH));
 
     @TempDir
     Path directory;
@@ -48,49 +53,17 @@ class CopiedOffsetsTest {
     }
 
     @Test
-    void datesCouchbaseExpirationJustAfterLastWriteOnlyFromSafeSwitchOn() {
-        assertThat(offsets.selectTimestamp(40, 2, true)).isEqualTo(40);
-        assertThat(offsets.selectTimestamp(70, 1, false)).isEqualTo(70);
-        assertThat(offsets.selectTimestamp(50, 1, false)).isEqualTo(50);
-        offsets.recordSafeSwitch();
+    void datesLaterChangesJustAfterFirstSafeSwitchInOrderOfSequences() {
+        assertThat(offsets.limitTimestamp(70, 1)).isEqualTo(70);
+        assertThat(offsets.limitTimestamp(50, 2)).isEqualTo(50);
+        assertThat(offsets.recordSafeSwitch(65)).isEqualTo(70);
 
         CopiedOffsets restarted = saveAndReload();
 
-        assertThat(restarted.selectTimestamp(900, 2, true)).isEqualTo(71);
-        assertThat(restarted.selectTimestamp(60, 2, true)).isEqualTo(60);
-    }
-
-    @Test
-    void datesTwinsiteChangeByItsVersion() {
-        long timestamp = 1_700_000_000_000_000_000L;
-        long importCas = timestamp + 1_000_000;
-
-        assertThat(offsets.selectTimestamp(importCas, timestamp, false)).isEqualTo(timestamp);
-        assertThat(offsets.selectTimestamp(importCas, timestamp, true)).isEqualTo(timestamp + 1);
-    }
-
-    @Test
-    void datesWriteAfterTieOfFutureDatedDocumentAboveWinner() {
-        long timestamp = 1_700_000_000_000_000_000L;
-
-        long loserTimestamp = offsets.selectTimestamp(timestamp, timestamp, false);
-        long winnerTimestamp = offsets.selectTimestamp(timestamp + 1, timestamp + 1, false);
-        long nextTimestamp = offsets.selectTimestamp(timestamp + 2, timestamp + 1, false);
-
-        assertThat(winnerTimestamp).isStrictlyBetween(loserTimestamp, nextTimestamp);
-    }
-
-    @Test
-    @ExpectedFailure(messagePattern = "timestamp after the tie")
-    void datesWriteAfterTieAboveWinnerAlthoughSourceHasRaisedCas() {
-        long timestamp = 1_700_000_000_000_000_000L;
-        long raisedCas = timestamp + 5_000_000_000L;
-
-        long winnerTimestamp = offsets.selectTimestamp(raisedCas, timestamp, false);
-
-        assertThat(offsets.selectTimestamp(raisedCas + 1, timestamp, false))
-                .as("timestamp after the tie")
-                .isGreaterThan(winnerTimestamp);
+        assertThat(restarted.limitTimestamp(900, 3)).isEqualTo(73);
+        assertThat(restarted.recordSafeSwitch(950)).isEqualTo(70);
+        assertThat(restarted.limitTimestamp(990, 4)).isEqualTo(74);
+        assertThat(restarted.limitTimestamp(60, 5)).isEqualTo(60);
     }
 
     @ParameterizedTest
@@ -99,7 +72,7 @@ class CopiedOffsetsTest {
                 "",
                 "null",
                 "{\"username\":\"admin\"}",
-                "{\"format_version\":1,\"source_bucket\":\"orders\",\"offsets\":{},\"rolled_back_partitions\":[],\"target_cursors\":[]}"
+                "{\"format_version\":2,\"source_bucket\":\"orders\",\"offsets\":{},\"rolled_back_partitions\":[],\"target_cursors\":[]}"
             })
     void refusesOtherFile(String text) throws IOException {
         Path file = Files.writeString(directory.resolve("other.json"), text);

@@ -46,7 +46,7 @@ class MigrateIT {
         TARGET.getLink().cutLink();
 
         Path log = directory.resolve("migrate.log");
-        Process migration = createCommand()
+        Process migration = createCommand("--overwrite")
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();
@@ -88,6 +88,17 @@ class MigrateIT {
                         .stderr())
                 .contains("the target may have lost copied documents");
         assertThat(result.stderr()).doesNotContain(" INFO ");
+    }
+
+    @Test
+    void namesCauseOfRefusedLogin() {
+        ProcessBuilder command = createCommand("--checkpoint=" + directory.resolve("unused.json"));
+        command.command().add("--source-bucket=orders");
+        assertThat(Commands.runCommand(command).assertExitCode(1).stderr()).contains("no such bucket", "bucket=orders");
+
+        command.environment().put("TWINSITE_SOURCE_PASSWORD", "wrong");
+        assertThat(Commands.runCommand(command).assertExitCode(1).stderr())
+                .contains("refused the username or the password");
     }
 
     @Test
