@@ -101,6 +101,14 @@ class MessageExchangeTest {
         deliverMessage(2, lastHeaders.get(2).senderNonce(), REPORTED_TERM, FIRST_APPEND);
 
         assertThat(replies).isEmpty();
+        // A queued acknowledgement would leave with the next heartbeat.
+        lastHeaders.remove(2);
+        cluster.loop.advanceTime(SETTINGS.getRetryIntervalMillis());
+        raft.tick();
+        raft.flush();
+        assertThat(lastHeaders).containsKey(2);
+        assertThat(replies).noneMatch(AppendAccepted.class::isInstance);
+        replies.clear();
         syncLog();
         assertThat(replies).containsExactly(new AppendAccepted(1, false));
     }

@@ -89,13 +89,19 @@ class SnapshotRateTest {
         assertThat(manyGroups.getEventCount("state read in full")).isEqualTo(groupCount);
     }
 
-    @Test
-    void convergesWithinSixtySecondsWithoutWrites() {
-        // Only the disk and the network limit the rate.
-        cluster.exportBytesPerSecond = 100 * SNAPSHOT_BYTES_PER_SECOND;
+    /** The slower disk needs 64 s to read the state. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10})
+    void convergesAtReadRateOfDiskWithoutWrites(int diskSpeedup) {
+        cluster.exportBytesPerSecond = (long) diskSpeedup * SNAPSHOT_BYTES_PER_SECOND;
+        long readMillis = 16 * TRANSFER_MILLIS / diskSpeedup;
         cluster.commitValues(GROUP, 15 * VALUE_COUNT);
         compactBehindIsolatedFollower();
 
+        cluster.loop.advanceTime(readMillis);
+
+        assertThat(cluster.waitUntil(this::areFollowersCaughtUp)).isLessThan(2_000);
+        assertThat(cluster.getEventCount("import started")).isEqualTo(1);
         cluster.waitUntilConverged();
     }
 

@@ -143,6 +143,36 @@ class ChangeStoreTest {
     }
 
     @Test
+    void keepsChangesOfEarlierSnapshotDuringImportOfLargerOne() {
+        List<Integer> changeCounts = List.of(1, 100_000);
+        var imports = new ArrayList<Supplier<ChangeLog>>();
+        for (int changeCount : changeCounts) {
+            int partition = imports.size();
+            ChangeLog exporter = openLog(partition);
+            appendChanges(exporter, changeCount);
+            byte[] reference = flushLog(exporter);
+            List<byte[]> items = exportItems(exporter);
+            imports.add(() -> {
+                ChangeLog importer = openLog(partition);
+                items.forEach(importer::importBlock);
+                assertThat(importer.restoreChanges(changeCount, new ByteReader(reference)))
+                        .isFalse();
+                writeForMinutes(importer, 1);
+                return importer;
+            });
+        }
+        disk = new MemoryDisk();
+        restartStore();
+
+        List<ChangeLog> importers = imports.stream().map(Supplier::get).toList();
+
+        assertThat(importers).allSatisfy(log -> {
+            assertThat(log.getFirstSequence()).isOne();
+            assertCorrectChanges(log);
+        });
+    }
+
+    @Test
     void ignoresItemsThatAreNotBlocks() {
         ChangeLog log = openLog(0);
         var random = new SplittableRandom(1);

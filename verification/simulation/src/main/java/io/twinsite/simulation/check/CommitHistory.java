@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,8 @@ final class CommitHistory implements Invariant {
         long changeSequence;
         long lastDeleteSequence;
         long streamSequence;
+        boolean hasUnreadMutations;
+        long maxPurgedTimestamp;
         long appliedIndex;
         boolean isRebuilding;
         long lastRebuildNanos;
@@ -208,6 +211,15 @@ final class CommitHistory implements Invariant {
         return positionsByGroup.getOrDefault(group, new Positions()).lastDeleteSequence;
     }
 
+    /** Returns whether a site may have purged a tombstone of {@code key}'s partition at or above {@code timestamp}. */
+    boolean mayHavePurged(Key key, long timestamp) {
+        return !isIntactAtBothSites(key)
+                || Stream.of(Site.values())
+                        .map(site -> positionsByGroup.getOrDefault(cluster.getGroup(site, key), new Positions()))
+                        .anyMatch(
+                                positions -> positions.hasUnreadMutations || positions.maxPurgedTimestamp >= timestamp);
+    }
+
     List<DocumentId> listDocumentIds() {
         return List.copyOf(documents.keySet());
     }
@@ -227,15 +239,17 @@ final class CommitHistory implements Invariant {
         recordRebuild(replica, positions);
         recordChanges(replica, positions);
         watchChanges(replica, replica.getBranch(), positions);
-        if (replica.getQueries().getStatus().lastSequence() > positions.streamSequence) {
+        long lastSequence = replica.getQueries().getStatus().lastSequence();
+        if (lastSequence > positions.streamSequence) {
             for (var mutation : readIntactMutations(replica, positions.streamSequence + 1)) {
                 Violation.checkThat(
                         mutation.sequence() == ++positions.streamSequence,
                         "the mutation log has a gap",
                         replica,
                         mutation);
-                recordMutation(site, mutation);
+                recordMutation(site, mutation, positions);
             }
+            positions.hasUnreadMutations = lastSequence > positions.streamSequence;
         }
     }
 
@@ -295,7 +309,7 @@ final class CommitHistory implements Invariant {
         }
     }
 
-    private void recordMutation(Site site, Mutation mutation) {
+    private void recordMutation(Site site, Mutation mutation, Positions positions) {
         if (mutation.kind().isWrite()) {
             var earlierWrite =
                     getDocument(site, mutation.key()).getStreamedWrites().put(mutation.version(), mutation);
@@ -303,6 +317,9 @@ final class CommitHistory implements Invariant {
                     earlierWrite == null && mutation.version().site() == site,
                     "P5: a version was streamed twice or echoed",
                     mutation);
+        } else if (mutation.kind() == Mutation.Kind.PURGE) {
+            positions.maxPurgedTimestamp =
+                    Math.max(positions.maxPurgedTimestamp, mutation.version().timestamp());
         } else if (mutation.kind() == Mutation.Kind.DICTIONARY) {
             scheduler.addCoverage("stream.dictionaries", 1);
         }

@@ -166,7 +166,7 @@ final class Linearizability implements Invariant {
                 states);
     }
 
-    private static boolean explainsFailure(State state, Request request, ErrorCode code) {
+    private boolean explainsFailure(State state, Request request, ErrorCode code) {
         return switch (code) {
             case NOT_FOUND -> state.isDeleted();
             case EXISTS -> !state.isDeleted();
@@ -175,7 +175,11 @@ final class Linearizability implements Invariant {
             case NOT_NEWER ->
                 request instanceof Request.Write write
                         && write.condition().cas() <= state.version().timestamp();
-            case BELOW_PURGE_FLOOR -> state.isDeleted();
+            case BELOW_PURGE_FLOOR ->
+                state.isDeleted()
+                        && request instanceof Request.Write write
+                        && write.condition().kind() == Condition.Kind.MIGRATED
+                        && history.mayHavePurged(write.key(), write.condition().cas());
             default -> true;
         };
     }
