@@ -111,9 +111,9 @@ block compression, the bulk commands, DCP, migration and overload shedding. It r
 
 | Weaker | Remainder |
 |---|---|
-| `SnapshotRateTest.convergesWithinSixtySecondsWithoutWrites` lost its expected failure, and its simulated disk reads 100 times as fast | It shows that Raft sets no rate. No test bounds the time of a real rebuild; `bench --scenario transfer` measures it |
+| `SnapshotRateTest.convergesWithinSixtySecondsWithoutWrites` lost its expected failure, and its simulated disk reads 100 times as fast | Restored in the sixth review |
 | `bench --scenario transfer` locks no documents | A partition without its source has no majority, so P4 has no deadline there. `bench --faults` wipes disks under locks |
-| `Linearizability` accepts `BELOW_PURGE_FLOOR` for any absent key, without comparing the floor | A needless refusal would pass the simulator. `MigratedWriteTest` checks the floor |
+| `Linearizability` accepts `BELOW_PURGE_FLOOR` for any absent key, without comparing the floor | A needless refusal passed the simulator. Restored in the sixth review |
 
 | As strict | Reason |
 |---|---|
@@ -127,6 +127,29 @@ block compression, the bulk commands, DCP, migration and overload shedding. It r
 | `EngineContract` and `RocksDamageTest` import a partition's own snapshot | The import still replaces a different state |
 | `LargeEntryTest`, `StagedSnapshotTest`, `SnapshotBackpressureTest` and the conflict log's tests use larger or random bodies | They follow new thresholds, with the same assertions |
 | `ReleaseIT` has no damaged AOT cache; `RpcCodecTest` no lock request of release 0.2.0 | The cache is removed, and such peers are refused |
+
+## Sixth review
+
+A model that wrote none of the changes read the whole difference from release 0.3.0 of the files that no earlier review had named.
+
+| Weaker | Now |
+|---|---|
+| `ChangeFeedTest` lost two cases of imports. `ChangeStoreTest` replaced one, but not the expected failure in which an import displaces an earlier snapshot's changes | `keepsChangesOfEarlierSnapshotDuringImportOfLargerOne` is that case, and passes |
+| `SnapshotRateTest`'s faster disk | The original disk is back. The follower must catch up with one import, within 2 s of the time that reading the state takes. No test bounds the time of a real rebuild; `bench --scenario transfer` measures it |
+| `Linearizability` and `BELOW_PURGE_FLOOR` | A site must have streamed a purge marker in that partition at or above the write's timestamp. The seeded bug `needless-purge-floor-refusal` shows that the check can fail. It does not apply after a disaster, whose merge raises the floor |
+| `MessageExchangeTest.acknowledgesOnlyAfterSync` was unchanged, but passed with its seeded bug: an acknowledgement now waits for the next frame | The test makes the follower send a frame before the sync |
+
+| As strict | Reason |
+|---|---|
+| `ChangeRingFileTest` | It became `ChangeFileFaultTest`, with the same faults, seeds and assertions. Its expected failure passes. Its aligned keys exercised the ring's sectors, which are gone |
+| `ChangeFeedTest`, otherwise | Distinct keys are needed to overflow a format that shares their prefixes. The listener's test replaces that of the removed sequence view |
+| `EncodingTest` | `EncodedDocument` is deleted. `RecordTest` checks its replacement against the decoded form, and at every truncation and flipped bit |
+| `PartitionHost` | It has no assertion that changed. It lost its emulation of release 0.1.1 and of cluster versions 1 and 2, which cannot be peers now |
+| `removed_node_before_upgrade.py` | It needed two releases in one site. `RemovedNodeSalvageIT` checks the same salvage on one release |
+| `RocksDamageIT` kills a node only while all its files have parity | It hides no bug. The test always required that, but checked it too early. A table gets [its parity](../docs/storage.md#parity) after it is written, or after the next start. Damage in between costs one more repair, which the test's files without parity exercise |
+
+The data fixtures' tests would have failed from 2027-01-11 on, when the oldest archive's tombstone passed the default retention of
+three days. They now run with a long one.
 
 ## Seeded bugs
 

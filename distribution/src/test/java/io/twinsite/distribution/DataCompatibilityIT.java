@@ -17,10 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Starts this build on the data directories of a killed cluster of an earlier release. The script next to the archive wrote them. */
+/** Starts this build on the data directories of a killed cluster of a release. The script next to the archive wrote them. */
 abstract class DataCompatibilityIT {
     private static final int SHIPMENT_COUNT = 200;
-    private static final long DOCUMENT_COUNT = SHIPMENT_COUNT + 5;
 
     private final TestCluster testCluster;
 
@@ -29,9 +28,14 @@ abstract class DataCompatibilityIT {
     }
 
     static TestCluster createCluster(String release) {
-        return new TestCluster("--partitions=4")
+        // The archives' tombstones age with the calendar.
+        return new TestCluster("--partitions=4", "--set=tombstone_retention=10000d")
                 .setDataArchive(
                         Commands.CHECKOUT.resolve("distribution/src/test/data-directories/" + release + ".tar.gz"));
+    }
+
+    long getExpectedDocumentCount() {
+        return SHIPMENT_COUNT + 5;
     }
 
     ConflictJson.BodyState getExpectedWinnerBodyState() {
@@ -86,14 +90,14 @@ abstract class DataCompatibilityIT {
         assertThat(getMetadata("west", "locked").vector().east()).isPositive();
         assertThat(testCluster.getStatus().sites())
                 .extracting(SiteStatus::documentCount)
-                .containsOnly(DOCUMENT_COUNT);
+                .containsOnly(getExpectedDocumentCount());
         var cluster = testCluster.getLocalCluster();
         assertThat(cluster.getNodeNames())
                 .allSatisfy(name -> assertThat(cluster.getDataDirectory(name).resolve("quarantine"))
                         .doesNotExist());
     }
 
-    private MetadataJson getMetadata(String site, String key) {
+    MetadataJson getMetadata(String site, String key) {
         return testCluster.getClient(site).fetchJson(ApiRequest.get(ApiPaths.METADATA, key), MetadataJson.class);
     }
 }
