@@ -71,7 +71,7 @@ replica, until the other site acknowledges it. It shares the write's Raft entry,
 
 One return per second, as for imports, would save nearly all of that. But a backup could then hold a return's ID and miss a later write that it covers.
 
-With migration forced on in every seed, 3,000 seeds from 0 had no wrong conflict count. Seed 492 once had one, at a commit that was not recorded. It passes at
+With migration forced on in every seed, 3,000 seeds from 0 had no wrong conflict count. Four failed on the blocking read in `MergeResolver.isOtherLoser`, and pass since its fix. Seed 492 once had one, at a commit that was not recorded. It passes at
 the first commit with migrated writes too, so its cause is unknown.
 
 ### A cluster that has already purged tombstones
