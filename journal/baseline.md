@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is ae6333e216d0: RocksDB, raw bodies, G1 and unpaced turns. Its demo passed from a fresh clone.
+The baseline is commit ae6333e216d0: RocksDB, raw bodies, G1 and unpaced turns. Its demo passed from a fresh clone.
 
 On 12 server cores, `bench --concurrency 2048` gave 42,443, 55,492 and 58,592 writes/s, at 245, 189 and 182 µs of CPU per write. docs/performance.md has the method and the comparison.
 

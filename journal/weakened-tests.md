@@ -77,7 +77,7 @@ A model that wrote none of the changes read those to existing tests, checkers an
 | `PowerLossTest` and `FileCopyTest` no longer write the unbound records of release 0.1 | `DataCompatibilityIT` reads them, without faults |
 | `ReusedIdentifierTest` and `RestoredSiteTest` no longer restore copies of cluster versions 1 and 2, and the latter lost an expected failure | `RestoredSiteTest` restores a copy of version 1 again, and shows that [this issue](bugs/restore-from-version-1-disks.md) is gone |
 | `DamagedReplicaTest` lets an import start if every replica is damaged, and checks the values instead | It covers staged imports. `StagedSnapshotTest` requires a complete transfer before an unstaged one |
-| `bin/test-upgrade` stops the sites without locks, after `bench` reported 179 late or unconfirmed deferred writes | The contract exempts the downtime, so the old check was wrong, but nobody showed that those writes landed within 10 s of the return. The locks are back, and `bench` counts the 10 s from the return of a site that had no majority (`SiteDowntime`) |
+| `bin/test-upgrade` stops the sites without locks, after `bench` reported 179 late or unconfirmed deferred writes | The guarantees exempt the downtime, so the old check was wrong, but nobody showed that those writes landed within 10 s of the return. The locks are back, and `bench` counts the 10 s from the return of a site that had no majority (`SiteDowntime`) |
 | The simulator keeps the log for absent nodes, and has no limit on its entries | It needs fewer snapshots, and no coverage count requires any. Directed tests force them |
 
 | As strict | Reason |

@@ -23,5 +23,5 @@ conflict record or change, at about 12 µs, and nothing bounds their number.
 |---|---|
 | Hold the stream at the locked document | Other keys wait, and the write lands no sooner |
 | Resolve only the last of a document's writes | The others lose to a holder without a record |
-| Admit local writes whatever the backlog | They would be accepted and late; the contract allows a refusal under overload |
+| Admit local writes whatever the backlog | They would be accepted and late; the guarantees allow a refusal under overload |
 | Write tentative conflict records while the lock is held | Could work, but every reader, purge and repair of the log would have to know them. Not tried |

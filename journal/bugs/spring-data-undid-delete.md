@@ -13,7 +13,7 @@ the CAS depended on user data.
 
 This journal then called a complete fix impossible. The argument holds: Spring Data 6.2 sets no user agent and reads with the SDK's plain
 `get`, and its `insert` of a stale entity has the same bytes as that of a new one. But it assumed that a plain Java program must
-receive `0xFFFFFFFFFFFFFFFF`. The contract needs that value only in the replicator's metadata read, and the SDK compares a CAS with nothing
+receive `0xFFFFFFFFFFFFFFFF`. Rule 5 needs that value only in the replicator's metadata read, and the SDK compares a CAS with nothing
 but 0.
 
 | Option | Result |
