@@ -78,3 +78,14 @@ record after a restore has erased the first, and a recorded successor counts eve
 **Limits.** If both sites return to 0.3.0 copies from different forks, their state is that of a healthy upgrade
 (`convergesAfterRestoreOfBothSitesToDifferentForksThatPrecedeUpgrade`). A version in a 0.3.0 copy of an abandoned fork gets no record if a later write
 to its key replaces it. The schedules restore only idle sites, so they do not cover a write that crosses the link before both handshakes have ended.
+
+## Two copies of release 0.3.0
+
+The handshake still detects such a restore in each partition whose checkpoint lies outside the source's retained range, or whose target has
+a branch of the same or a higher generation. It misses only the others. No option for them was built:
+
+| Option | Why not |
+|---|---|
+| Merge if the target's branch is older than the source's, and both are untracked | Every partition without a write since its last election looks like that, so a healthy upgrade would merge it and refuse its reads |
+| Compare digests of the documents at the first handshake | Needs a consistent cut of both streams and a scan of every such partition, which is what `verify` does |
+| Merge every unproven partition once another has detected a restore | Needs state that spans partitions, and misses a site in which none detects it |

@@ -9,7 +9,7 @@
   from the old disk are reinserted. `ok-to-stop` does not refuse a holder, because the upgrade that enables reinsertion must restart it.
 - **Limits.** A restored copy that already has `salvage/` is not detected. An operator who deletes that directory while a node that lists the
   holder is down gets one needless alert. An independent test emptied a holder during its removal, which then completed, so the alert left with the node. The next section removes these limits.
-- **Test.** `WipedSalvageHolderIT`, `reproductions/wiped_salvage_holder.py`.
+- **Test.** `WipedSalvageNodeIT`, `reproductions/wiped_salvage_holder.py`.
 
 ## File names and receipts
 
@@ -19,7 +19,7 @@
   with neither a file nor a receipt is a loss. That also detects a copy with only some of the files. A leaving node passes its loss report to a node that stays, and its removal waits for that.
 - **Rejected.** A report at every node would have to be cleared at each. A removal that waits for the operator would block automation, for files that any other node can reinsert.
 - **Limits.** Files that are lost within the second before their first announcement raise no alert. A node that is removed while down keeps its report until it starts again.
-- **Test.** `RestoredSalvageHolderIT`, `WipedLeavingHolderIT`, `SalvageDirectoryTest`, `SalvageHolderStoreTest`.
+- **Test.** `RestoredSalvageNodeIT`, `WipedLeavingSalvageNodeIT`, `SalvageDirectoryTest`, `SalvageNodeStoreTest`.
 
 ## Two leads that were no bugs
 

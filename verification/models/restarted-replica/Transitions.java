@@ -293,7 +293,8 @@ final class Transitions {
             default -> Log.getMembers(node.committedMembership, bounds.nodeCount());
         };
         if (mutant == Mutant.MAJORITY_OF_REPORTS ? Log.isQuorum(node.log, reporters) : (required & ~reporters) == 0) {
-            endRecovery(addTransition("%s recovers by reports", nodeId, nodeId).editNode(nodeId), node.logFloor);
+            endReadmission(
+                    addTransition("%s recovers by reports", nodeId, nodeId).editNode(nodeId), node.logFloor);
         }
     }
 
@@ -309,11 +310,11 @@ final class Transitions {
         int barrierIndex = follower.barrierIndex;
         boolean isConfirmed = leader.commitIndex >= barrierIndex || mutant == Mutant.ADMIT_WITHOUT_QUORUM;
         if (barrierIndex != 0 && isConfirmed && Log.startsWith(follower.log, Log.getPrefix(leader.log, barrierIndex))) {
-            endRecovery(addTransition("%s admits %s", leaderId, followerId).editNode(followerId), 0);
+            endReadmission(addTransition("%s admits %s", leaderId, followerId).editNode(followerId), 0);
         }
     }
 
-    private void endRecovery(Node node, int logFloor) {
+    private void endReadmission(Node node, int logFloor) {
         node.role = Node.Role.FOLLOWER;
         node.hasVoted = mutant != Mutant.NO_TERM_FLOOR;
         node.isInitialized = true;

@@ -55,17 +55,17 @@ public final class Placements {
         return formatReason("No disk space for more replicas on %s.", site.nodesWithoutSpace())
                 + formatReason(
                         "Waiting for the reinsertion of salvage files on %s, which needs the link, cluster version 3 and disk space.",
-                        listLeavingSalvageHolders(site, /* isReachable= */ true))
+                        listLeavingSalvageNodes(site, /* isReachable= */ true))
                 + formatReason(
                         "Waiting for the salvage files on %s, which is unreachable. Start it or, if its disk is lost, repeat `cluster remove-node` and confirm the loss.",
-                        listLeavingSalvageHolders(site, /* isReachable= */ false))
+                        listLeavingSalvageNodes(site, /* isReachable= */ false))
                 + formatReason(
                         "Cannot read %s. Recover its writes from the .ndjson.gz file beside it, and move it away.",
                         site.unreadableSalvageFiles())
                 + formatReason("Waiting for the responses to queued writes on %s.", site.nodesWithQueuedWrites());
     }
 
-    private static List<String> listLeavingSalvageHolders(SitePlacement site, boolean isReachable) {
+    private static List<String> listLeavingSalvageNodes(SitePlacement site, boolean isReachable) {
         return site.nodes().stream()
                 .filter(node -> node.state() == MemberState.LEAVING && node.reachable() == isReachable)
                 .map(SitePlacement.NodePlacement::name)

@@ -51,10 +51,10 @@ sealed interface Message
 
     record ReadConfirmed(long round) implements ToLeader {}
 
-    /** Asks for a report. {@code canEndRecovery} is false only for a recovered sender. */
-    record ReportRequest(boolean canEndRecovery) implements Request {
+    /** Asks for a report. {@code canEndReadmission} is false only for a readmitted sender. */
+    record ReportRequest(boolean canEndReadmission) implements Request {
         ReportRequest() {
-            this(/* canEndRecovery= */ true);
+            this(/* canEndReadmission= */ true);
         }
     }
 

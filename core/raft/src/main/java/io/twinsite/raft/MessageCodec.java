@@ -49,7 +49,7 @@ final class MessageCodec {
     private static final int ENTRY_COPY = 21;
     private static final int ADMITTED_PROCESSES = 22;
     private static final int RETAINED_LOG = 23;
-    private static final int REPORT_REQUEST_AFTER_RECOVERY = 24;
+    private static final int REPORT_REQUEST_AFTER_READMISSION = 24;
     private static final int RETENTION_QUERY = 25;
     private static final int RETENTION_LIMIT = 26;
 
@@ -90,7 +90,7 @@ final class MessageCodec {
                 writer.writeBoolean(granted.isPreVote());
             }
             case ReportRequest request ->
-                writer.writeByte(request.canEndRecovery() ? REPORT_REQUEST : REPORT_REQUEST_AFTER_RECOVERY);
+                writer.writeByte(request.canEndReadmission() ? REPORT_REQUEST : REPORT_REQUEST_AFTER_READMISSION);
             case Report report -> {
                 writer.writeByte(REPORT);
                 report.last().writeTo(writer);
@@ -166,7 +166,7 @@ final class MessageCodec {
             case READ_PROBE -> new ReadProbe(reader.readCounter());
             case READ_CONFIRMED -> new ReadConfirmed(reader.readCounter());
             case REPORT_REQUEST -> new ReportRequest();
-            case REPORT_REQUEST_AFTER_RECOVERY -> new ReportRequest(/* canEndRecovery= */ false);
+            case REPORT_REQUEST_AFTER_READMISSION -> new ReportRequest(/* canEndReadmission= */ false);
             case REPORT ->
                 new Report(
                         LogPosition.readFrom(reader),

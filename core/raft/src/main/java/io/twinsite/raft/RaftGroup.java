@@ -431,7 +431,7 @@ final class RaftGroup implements ReplicatedLog {
             leader.sendConfirmedReport(sender);
             return;
         }
-        if (request.canEndRecovery()) {
+        if (request.canEndReadmission()) {
             // The report may let a voter with an old disk elect a log that lacks committed entries.
             markHistoryUnconfirmed();
         }
@@ -579,7 +579,7 @@ final class RaftGroup implements ReplicatedLog {
         if (isRetained && hasStableState() && replica.isLogIntact()) {
             // The survivor's disk would otherwise hold the only copy of the conflict log until the rebuild ends.
             forcedMembership = null;
-            readmission.restartRecovery();
+            readmission.restartReadmission();
             markHistoryUnconfirmed();
             replica.setTerm(term);
         } else {

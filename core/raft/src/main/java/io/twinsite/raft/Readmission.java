@@ -68,7 +68,7 @@ final class Recovery {
 
     /** Ends recovery without a log floor, because the local log is known to be complete. */
     void trustDisk() {
-        endRecovery(LogPosition.ZERO);
+        endReadmission(LogPosition.ZERO);
         reports.clearReports();
     }
 
@@ -76,7 +76,7 @@ final class Recovery {
     void markDiskUnverified() {
         replica.setInitialized(false);
         replica.setAdmittedProcesses(AdmittedProcesses.NONE);
-        restartRecovery();
+        restartReadmission();
     }
 
     /** Recovers again, as after a boot, if a leader has since admitted another process under this node's ID. */
@@ -90,12 +90,12 @@ final class Recovery {
                 && admitted.bootNonce() != shard.bootNonce
                 && RecoveryEpochs.isSameEpoch(admitted.barrier().term(), replica.getTerm())
                 && !admitted.equals(checkedProcesses.findProcess(shard.nodeId))) {
-            restartRecovery();
+            restartReadmission();
         }
         checkedProcesses = processes;
     }
 
-    void restartRecovery() {
+    void restartReadmission() {
         isRecovering = true;
         reports.clearReports();
         expediteRequests();
@@ -192,7 +192,7 @@ final class Recovery {
         isBootTermEnded = reports.haveAllStoppedAt(bootLogEnd);
         LogPosition floor = reports.computeLogFloor();
         if (isRecovering && canRecoverByReports()) {
-            endRecovery(floor);
+            endReadmission(floor);
         } else if (!isRecovering && logFloor.isAfter(floor)) {
             // Any complete set of reports gives a valid floor, and the entries of the old one may be overwritten.
             logFloor = floor;
@@ -246,7 +246,7 @@ final class Recovery {
                 && RecoveryEpochs.isSameEpoch(memberships.committed().position().term(), replica.getTerm());
     }
 
-    private void endRecovery(LogPosition floor) {
+    private void endReadmission(LogPosition floor) {
         replica.setInitialized(true);
         isRecovering = false;
         checkedProcesses = replica.getAdmittedProcesses();

@@ -59,7 +59,7 @@ class FrameTest {
             new ReadProbe(11),
             new ReadConfirmed(12),
             new ReportRequest(),
-            new ReportRequest(/* canEndRecovery= */ false),
+            new ReportRequest(/* canEndReadmission= */ false),
             new Report(
                     POSITION,
                     MembershipHistory.UNKNOWN.addPending(List.of(RECORD)),

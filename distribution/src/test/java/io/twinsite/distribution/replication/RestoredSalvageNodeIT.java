@@ -10,6 +10,7 @@ class RestoredSalvageNodeIT {
 
     @Test
     void alertsIfReplacementHasSalvageDirectoryWithoutPendingFiles() {
-        WipedSalvageNodeIT.replaceHolderDiskAndRequireAlert(CLUSTER, "mv \"$1\" \"$1.old\"; mkdir -p \"$1/salvage\"");
+        WipedSalvageNodeIT.replaceSalvageNodeDiskAndRequireAlert(
+                CLUSTER, "mv \"$1\" \"$1.old\"; mkdir -p \"$1/salvage\"");
     }
 }

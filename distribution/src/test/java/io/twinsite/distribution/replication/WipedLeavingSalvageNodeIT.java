@@ -16,8 +16,8 @@ class WipedLeavingSalvageNodeIT {
     static final TestCluster CLUSTER = new TestCluster();
 
     @Test
-    void alertsIfHolderOfPendingSalvageFilesIsWipedDuringItsRemoval() {
-        WipedSalvageNodeIT.createHolder(CLUSTER);
+    void alertsIfNodeWithPendingSalvageFilesIsWipedDuringItsRemoval() {
+        WipedSalvageNodeIT.createSalvageNode(CLUSTER);
         CLUSTER.runTwinsite("cluster", "add-node", "west-4").assertSuccess();
         CLUSTER.killAndEditDisk("west-1", "rm -r \"$1\"");
         CLUSTER.getClient("west").fetchJson(ApiRequest.post(ApiPaths.NODE_REMOVE, "west-1"), SitePlacement.class);

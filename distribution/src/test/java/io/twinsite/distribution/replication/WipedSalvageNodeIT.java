@@ -17,7 +17,7 @@ class WipedSalvageNodeIT {
 
     @Test
     void alertsIfDiskWithPendingSalvageFilesIsReplaced() {
-        replaceHolderDiskAndRequireAlert(CLUSTER, "mv \"$1\" \"$1.old\"");
+        replaceSalvageNodeDiskAndRequireAlert(CLUSTER, "mv \"$1\" \"$1.old\"");
         assertThat(CLUSTER.getLocalCluster()
                         .getDataDirectory(NodeName.parse("west-1"))
                         .resolve("salvage/pending-files-missing.ndjson.gz"))
@@ -31,28 +31,28 @@ class WipedSalvageNodeIT {
     }
 
     /** Leaves west-1 with pending salvage files, and the link cut. */
-    static void createHolder(TestCluster cluster) {
+    static void createSalvageNode(TestCluster cluster) {
         new SalvageScenario(cluster).recoverWithoutUnshippedWrite();
         cluster.killAndEditDisk("west-2", "rm -r \"$1\"");
         cluster.startNodes("west-1", "west-2");
         cluster.runTwinsite("cluster", "ok-to-stop", "west-1", "--wait=60s").assertSuccess();
-        Conditions.waitUntilAsserted(() -> assertThat(listHolders(cluster)).containsExactly("west-1"));
+        Conditions.waitUntilAsserted(() -> assertThat(listSalvageNodes(cluster)).containsExactly("west-1"));
     }
 
-    static void replaceHolderDiskAndRequireAlert(TestCluster cluster, String replacementScript) {
-        createHolder(cluster);
+    static void replaceSalvageNodeDiskAndRequireAlert(TestCluster cluster, String replacementScript) {
+        createSalvageNode(cluster);
         cluster.killAndEditDisk("west-1", replacementScript);
         cluster.startNodes("west-1");
         cluster.getLink().healLink();
 
-        Conditions.waitUntilAsserted(() -> assertThat(listHolders(cluster)).isEmpty());
+        Conditions.waitUntilAsserted(() -> assertThat(listSalvageNodes(cluster)).isEmpty());
         Conditions.waitUntilAsserted(() -> assertThat(cluster.getStatus().alerts())
                 .map(Alert::cause)
                 .as("alerts after the disk's replacement")
                 .contains(Alert.Cause.WRITES_SALVAGED));
     }
 
-    private static List<String> listHolders(TestCluster cluster) {
+    private static List<String> listSalvageNodes(TestCluster cluster) {
         return Placements.readPlacement(cluster.getClient("west")).nodesWithPendingSalvage();
     }
 }

@@ -42,7 +42,7 @@ class SalvageNodeStoreTest {
     }
 
     @Test
-    void readsHoldersWithoutFileNames() throws IOException {
+    void readsNodesWithoutFileNames() throws IOException {
         Files.writeString(directory.resolve("salvage-holders.json"), "{\"nodes\": [2]}");
 
         assertThat(new SalvageNodeStore(directory).listFiles(2)).containsExactly(SalvageDirectory.UNNAMED_FILES);

@@ -26,16 +26,16 @@ class MovedPartitionTest {
             new SimulatedCluster(scheduler, ClusterSettings.drawSettings(scheduler, 6));
     private final List<SimulatedNode> initialMembers =
             cluster.getNodes(Site.EAST).subList(0, 3);
-    private final List<SimulatedNode> holders = cluster.getNodes(Site.EAST).subList(3, 6);
+    private final List<SimulatedNode> replicaNodes = cluster.getNodes(Site.EAST).subList(3, 6);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void emptyInitialMembersStartNoSecondHistory(boolean areHoldersStopped) {
+    void emptyInitialMembersStartNoSecondHistory(boolean areReplicaNodesStopped) {
         cluster.getNodes().forEach(SimulatedNode::startProcess);
         movePartition(cluster, GROUP);
         long historyId = getLeader().getRaftStatus().historyId();
-        if (areHoldersStopped) {
-            holders.forEach(SimulatedNode::killProcess);
+        if (areReplicaNodesStopped) {
+            replicaNodes.forEach(SimulatedNode::killProcess);
         }
 
         initialMembers.forEach(node -> node.replaceDisks(NodeDisks.createEmpty(cluster.getSettings())));
@@ -43,7 +43,7 @@ class MovedPartitionTest {
 
         for (int step = 0; step < 200; step++) {
             if (step == 100) {
-                holders.forEach(SimulatedNode::startProcess);
+                replicaNodes.forEach(SimulatedNode::startProcess);
             }
             scheduler.runFor(STEP);
             assertThat(cluster.listReplicas(GROUP))
