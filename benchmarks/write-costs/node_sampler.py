@@ -13,7 +13,6 @@ from pathlib import Path
 SAMPLE_INTERVAL_SECONDS = 5
 UNIT_BYTES = {"B": 1, "K": 1 << 10, "M": 1 << 20, "G": 1 << 30}
 ALLOCATION_PATTERN = re.compile(r'^".* allocated=(\d+)([BKMG]) .* nid=(\d+) ', re.MULTILINE)
-SOCKET_PATTERN = re.compile(r" ino:(\d+) .* segs_out:(\d+) ")
 
 
 def get_jvm_options(output_directory: Path, node_name: str) -> list[str]:
@@ -80,17 +79,20 @@ def fetch_allocated_bytes(pid: int) -> dict[str, int]:
 
 
 def read_sent_packets(pid: int, socket_filter: str = "") -> dict[str, int]:
-    """Returns the TCP segments, pure acknowledgements included, that each socket inode of the process has sent.
+    """Returns the TCP segments, pure acknowledgements included, that each socket inode of the process has sent."""
+    return read_socket_counters(pid, "segs_out", socket_filter)
 
-    `socket_filter` is an expression of ss(8).
-    """
+
+def read_socket_counters(pid: int, counter_name: str, socket_filter: str = "") -> dict[str, int]:
+    """Returns a counter for each TCP socket inode of the process. The name and the filter are those of ss(8)."""
     targets = set()
     for descriptor in Path(f"/proc/{pid}/fd").iterdir():
         with suppress(FileNotFoundError):
             targets.add(os.readlink(descriptor))
     command = ["ss", "--tcp", "--info", "--extended", "--numeric", "--oneline", *socket_filter.split()]
     sockets = subprocess.check_output(command, text=True)
-    return {inode: int(count) for inode, count in SOCKET_PATTERN.findall(sockets) if f"socket:[{inode}]" in targets}
+    counters = re.findall(rf" ino:(\d+) .* {counter_name}:(\d+) ", sockets)
+    return {inode: int(count) for inode, count in counters if f"socket:[{inode}]" in targets}
 
 
 def read_machine_ticks() -> dict[str, int]:

@@ -113,6 +113,9 @@ final class Follower {
             replica.send(sender, new AppendRejected(previous.index(), log.getPosition(hintIndex)));
             return;
         }
+        if (append.commitIndex() > log.getLastIndex() && !append.entries().isEmpty()) {
+            shard.loadPolicy.recordCatchUp(shard.getNowMillis());
+        }
         long index = previous.index();
         for (LogEntry entry : append.entries()) {
             index++;

@@ -155,6 +155,9 @@ final class SnapshotReceiver {
 
     /** Aborts a stalled import, and returns whether one is still running. */
     boolean tick() {
+        if (transfer != null) {
+            shard.loadPolicy.recordCatchUp(shard.getNowMillis());
+        }
         if (transfer != null
                 && transfer.waitingChunk != null
                 && transfer.term == replica.getTerm()

@@ -39,6 +39,25 @@ class LeadershipReturnTest {
         assertThat(countLedGroups()).isEqualTo(RETURNING_GROUP_COUNT);
     }
 
+    /** Each false suspicion doubles the timeout for the node, up to 4 s. */
+    @Test
+    void catchesUpRestartedNodeAtOnceAfterFalseSuspicions() {
+        SimulatedNode node = cluster.getNode(RETURNING_NODE_ID);
+        for (int pauseMillis : new int[] {700, 1_400, 2_800}) {
+            node.pauseProcess(pauseMillis);
+            cluster.loop.advanceTime(pauseMillis + 300);
+        }
+        node.crashProcess();
+        cluster.loop.advanceTime(1_000);
+        long value = cluster.commitValues(0, 1);
+
+        node.startProcess();
+
+        assertThat(cluster.waitUntil(
+                        () -> cluster.getValues(RETURNING_NODE_ID, 0).contains(value)))
+                .isLessThan(300);
+    }
+
     /** Returns the time from the first to the last return of a leadership. */
     private long measureReturnMillis(int entriesPerStep) {
         displaceLeaderships();

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class LoadPolicyTest {
     private static final int PUNCTUAL_TICK_MILLIS = 10;
     private static final int LATE_TICK_MILLIS = 100;
+    private static final int HALF_BUSY_TURN_MILLIS = 5;
 
     private long nowMillis;
     private final ShardScheduler scheduler = new ShardScheduler(() -> MILLISECONDS.toNanos(nowMillis));
@@ -81,18 +82,70 @@ class LoadPolicyTest {
         assertThat(policy.getLoad().acceptsReturns()).isFalse();
     }
 
+    @Test
+    void takesLoadWhileBusyUnlessRecentlyOverloaded() {
+        runBusyTicks(100, PUNCTUAL_TICK_MILLIS);
+        assertAcceptance(/* acceptsLoad= */ true, /* acceptsReturns= */ true);
+
+        runBusyTicks(6, LATE_TICK_MILLIS);
+        runBusyTicks(5_900, PUNCTUAL_TICK_MILLIS);
+        assertAcceptance(/* acceptsLoad= */ false, /* acceptsReturns= */ false);
+
+        runBusyTicks(24_000, PUNCTUAL_TICK_MILLIS);
+        assertAcceptance(/* acceptsLoad= */ true, /* acceptsReturns= */ false);
+
+        runBusyTicks(500, PUNCTUAL_TICK_MILLIS);
+        assertAcceptance(/* acceptsLoad= */ true, /* acceptsReturns= */ true);
+    }
+
+    @Test
+    void relievesPeerDuringDipInLoadButTakesReturnsOnlyAfterLongerOne() {
+        runBusyTicks(6, LATE_TICK_MILLIS);
+        runBusyTicks(1_000, PUNCTUAL_TICK_MILLIS);
+
+        runTicks(100, PUNCTUAL_TICK_MILLIS, HALF_BUSY_TURN_MILLIS);
+        assertAcceptance(/* acceptsLoad= */ true, /* acceptsReturns= */ false);
+
+        runTicks(300, PUNCTUAL_TICK_MILLIS, HALF_BUSY_TURN_MILLIS);
+        assertAcceptance(/* acceptsLoad= */ true, /* acceptsReturns= */ true);
+    }
+
+    @Test
+    void declinesReturnsOnlyDuringFirstCatchUp() {
+        for (int second = 0; second < 60; second++) {
+            policy.recordCatchUp(nowMillis);
+            runBusyTicks(100, PUNCTUAL_TICK_MILLIS);
+            assertAcceptance(/* acceptsLoad= */ true, /* acceptsReturns= */ false);
+        }
+        assertThat(measureDeclineSeconds()).isEqualTo(1);
+
+        policy.recordCatchUp(nowMillis);
+        runBusyTicks(10, PUNCTUAL_TICK_MILLIS);
+
+        assertAcceptance(/* acceptsLoad= */ true, /* acceptsReturns= */ true);
+    }
+
+    private void assertAcceptance(boolean acceptsLoad, boolean acceptsReturns) {
+        assertThat(policy.getLoad().acceptsLoad()).as("acceptsLoad").isEqualTo(acceptsLoad);
+        assertThat(policy.getLoad().acceptsReturns()).as("acceptsReturns").isEqualTo(acceptsReturns);
+    }
+
     private long measureDeclineSeconds() {
         long startMillis = nowMillis;
         while (!policy.getLoad().acceptsReturns()) {
-            runBusyTicks(1, PUNCTUAL_TICK_MILLIS);
+            runTicks(1, PUNCTUAL_TICK_MILLIS, HALF_BUSY_TURN_MILLIS);
         }
         return MILLISECONDS.toSeconds(nowMillis - startMillis);
     }
 
     private void runBusyTicks(int tickCount, long intervalMillis) {
+        runTicks(tickCount, intervalMillis, intervalMillis);
+    }
+
+    private void runTicks(int tickCount, long intervalMillis, long turnMillis) {
         for (int tick = 0; tick < tickCount; tick++) {
             nowMillis += intervalMillis;
-            scheduler.recordTurn(MILLISECONDS.toNanos(intervalMillis));
+            scheduler.recordTurn(MILLISECONDS.toNanos(turnMillis));
             scheduler.getQueue(WorkClass.CLIENT).consumeItems(1);
             if (meter.recordTick(MILLISECONDS.toNanos(nowMillis))) {
                 policy.recordSample(nowMillis, 1, true);

@@ -173,6 +173,17 @@ class ReplicationTest {
     }
 
     @Test
+    void returnsNoLeadershipToRestartedNodeWhileAnyLeaderSendsItSnapshot() {
+        compactBehindStoppedFollower(List.of(0), 10_000);
+
+        cluster.waitUntil(() -> cluster.getEventCount("import finished") == 1);
+
+        assertThat(cluster.getGroupIds()).noneMatch(groupId -> cluster.findLeaderId(groupId) == follower.nodeId);
+        cluster.waitUntil(
+                () -> cluster.findLeaderId(2) == follower.nodeId && cluster.findLeaderId(5) == follower.nodeId);
+    }
+
+    @Test
     void resumesSnapshotAfterLostConnection() {
         compactBehindStoppedFollower(List.of(0), 5_000);
         cluster.waitUntil(() -> follower.stateMachines.get(0).getStagedValueCount() > 2_500);

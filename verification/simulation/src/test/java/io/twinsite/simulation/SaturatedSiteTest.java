@@ -157,6 +157,22 @@ class SaturatedSiteTest {
     }
 
     @Test
+    void returnsToSlowNodeOnlyWhatItCanKeep() {
+        SimulatedNode node = cluster.getNodes(Site.EAST).getFirst();
+        node.getProcess().setCpuSlowdownFactor(2);
+        runLoad(SATURATION_RATE * 6 / 10, 20);
+
+        var leadershipCounts = new ArrayList<Long>();
+        for (int second = 0; second < 45; second++) {
+            runLoad(SATURATION_RATE * 6 / 10, 1);
+            leadershipCounts.add(countLeaderships(node));
+        }
+
+        assertThat(leadershipCounts).isSorted();
+        assertThat(leadershipCounts.getLast()).isBetween(1L, PARTITION_COUNT / 3 - 1L);
+    }
+
+    @Test
     void refusesNothingWhileRestartedNodeWarmsUp() {
         SimulatedNode node = cluster.getNodes(Site.EAST).getFirst();
         int rate = SATURATION_RATE * 6 / 10;

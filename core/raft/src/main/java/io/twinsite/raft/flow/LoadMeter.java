@@ -82,6 +82,14 @@ public final class LoadMeter {
         return samples[latestIndex];
     }
 
+    /** Returns the share of the last {@link #SAMPLE_COUNT} samples that turns took. */
+    double computeMeanBusyFraction() {
+        return Arrays.stream(samples)
+                .mapToDouble(Sample::busyFraction)
+                .average()
+                .orElseThrow();
+    }
+
     /** Returns the highest value of each figure in the last {@link #SAMPLE_COUNT} samples. */
     Sample computePeak() {
         int delayMillis = 0;

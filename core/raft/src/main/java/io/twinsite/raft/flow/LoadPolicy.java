@@ -19,6 +19,22 @@ public final class LoadPolicy {
     /** Clients with a fixed number of requests in flight saturate equal shards in turn, and leave the others a low delay. */
     private static final int OVERLOAD_DECLINE_MILLIS = 3_000;
 
+    /** A shard that is this busy and was recently overloaded has no headroom, however low its delay is. */
+    private static final double NO_HEADROOM_BUSY_FRACTION = 0.8;
+
+    // What counts as recent. A return is never urgent, so it waits longer.
+    private static final int RELIEF_MEMORY_MILLIS = 60_000;
+    private static final int RETURN_MEMORY_MILLIS = 300_000;
+
+    /** A return needs headroom for this long, so that dips in the load do not raise it to the next overload. */
+    private static final int RETURN_HEADROOM_MILLIS = 3_000;
+
+    /** A new process takes no leadership back until this long after its first catch-up. */
+    private static final int CATCH_UP_HOLD_MILLIS = 2_000;
+
+    /** That catch-up must begin by this time. A shard's time starts at 0. */
+    private static final int NEW_PROCESS_MILLIS = 30_000;
+
     private static final int MAX_RAMP_STEP_MILLIS = 1_000;
     private static final double BUSY_FRACTION = 0.5;
 
@@ -37,6 +53,10 @@ public final class LoadPolicy {
     private int overloadedSampleCount;
     private long rampStepMillis;
     private long declineEndMillis;
+    private long lastOverloadMillis = -RETURN_MEMORY_MILLIS;
+    private boolean canRelieve = true;
+    private long busyHoldEndMillis;
+    private long catchUpHoldEndMillis;
     private long holdMillis;
     private long holdEndMillis = -BACKOFF_RESET_MILLIS;
 
@@ -62,10 +82,12 @@ public final class LoadPolicy {
         overloadedSampleCount = isSaturated ? Math.min(overloadedSampleCount + 1, LoadMeter.SAMPLE_COUNT) : 0;
         if (isOverloaded()) {
             declineEndMillis = Math.max(declineEndMillis, nowMillis + OVERLOAD_DECLINE_MILLIS);
+            lastOverloadMillis = nowMillis;
             if (nowMillis < holdEndMillis) {
                 holdEndMillis = nowMillis + holdMillis;
             }
         }
+        updateHeadroom(nowMillis);
         LoadMeter.Sample peak = meter.computePeak();
         int stepMillis = Math.min(RAMP_MILLIS / Math.max(1, preferredCount), MAX_RAMP_STEP_MILLIS);
         rampStepMillis = hasLoadedPeer || peak.operationsPerSecond() > 0
@@ -77,7 +99,7 @@ public final class LoadPolicy {
 
     /** Announces the end of a step of the ramp, which may be shorter than a sample. */
     public void updateAcceptance(long nowMillis) {
-        if (load.acceptsLoad() != acceptsLoad(nowMillis)) {
+        if (load.acceptsLoad() != acceptsLoad(nowMillis) || load.acceptsReturns() != acceptsReturns(nowMillis)) {
             load = new ShardLoad(
                     load.delayMillis(), load.operationsPerSecond(), acceptsLoad(nowMillis), acceptsReturns(nowMillis));
         }
@@ -87,6 +109,16 @@ public final class LoadPolicy {
     public void recordReceivedReturn(long nowMillis) {
         declineEndMillis = Math.max(declineEndMillis, nowMillis) + rampStepMillis;
         updateAcceptance(nowMillis);
+    }
+
+    /**
+     * Declines returns while a new process receives entries or snapshots that it has missed. Each leader knows only of its
+     * own part of that. A later catch-up does not count, so that moves of replicas delay no return.
+     */
+    public void recordCatchUp(long nowMillis) {
+        if (nowMillis < (catchUpHoldEndMillis == 0 ? NEW_PROCESS_MILLIS : catchUpHoldEndMillis)) {
+            catchUpHoldEndMillis = nowMillis + CATCH_UP_HOLD_MILLIS;
+        }
     }
 
     /** Declines returns until this shard has not been overloaded for the hold time, and all load for the shortest one. */
@@ -130,11 +162,22 @@ public final class LoadPolicy {
                 && (loadFraction <= 0.5 || load.operationsPerSecond() <= peer.operationsPerSecond() / 2);
     }
 
+    private void updateHeadroom(long nowMillis) {
+        boolean isBusy = meter.computeMeanBusyFraction() >= NO_HEADROOM_BUSY_FRACTION;
+        canRelieve = !isBusy || nowMillis - lastOverloadMillis >= RELIEF_MEMORY_MILLIS;
+        if (isBusy && nowMillis - lastOverloadMillis < RETURN_MEMORY_MILLIS) {
+            busyHoldEndMillis = nowMillis + RETURN_HEADROOM_MILLIS;
+        }
+    }
+
     private boolean acceptsLoad(long nowMillis) {
-        return nowMillis >= declineEndMillis;
+        return nowMillis >= declineEndMillis && canRelieve;
     }
 
     private boolean acceptsReturns(long nowMillis) {
-        return acceptsLoad(nowMillis) && nowMillis >= holdEndMillis;
+        return nowMillis >= declineEndMillis
+                && nowMillis >= holdEndMillis
+                && nowMillis >= busyHoldEndMillis
+                && nowMillis >= catchUpHoldEndMillis;
     }
 }

@@ -5,8 +5,8 @@ package io.twinsite.raft.link;
  *
  * @param delayMillis the longest time that its work has recently waited for its thread
  * @param operationsPerSecond the requests and the other site's mutations that it has recently executed
- * @param acceptsLoad false while it takes no leadership that a transfer could leave where it is
- * @param acceptsReturns false while it takes a leadership only to relieve an overloaded shard
+ * @param acceptsLoad whether it takes leaderships from an overloaded shard
+ * @param acceptsReturns whether it takes back the leaderships for which it is preferred
  */
 public record ShardLoad(int delayMillis, int operationsPerSecond, boolean acceptsLoad, boolean acceptsReturns) {
     public static final ShardLoad IDLE = new ShardLoad(0, 0, true, true);
