@@ -34,6 +34,9 @@ public final class BufferedShard implements ShardStorage {
     private static final int FREEZE_TICK_COUNT = 32;
     private static final int URGENT_FREEZE_TICK_COUNT = 8;
 
+    /** The disk is idle during a freeze, so a snapshot that waits for the disk loses that time. */
+    private static final int IMPORT_FREEZE_TICK_COUNT = 2;
+
     /** A flush becomes urgent when the next one is this fraction full. */
     private static final int URGENT_FLUSH_DIVISOR = 2;
 
@@ -56,6 +59,7 @@ public final class BufferedShard implements ShardStorage {
     private final SortedMap<Integer, String> damageByPartition = new TreeMap<>();
     private @Nullable Flush runningFlush;
     private boolean isDirty;
+    private boolean isImportWaiting;
     private boolean isFlushRequested;
     private long flushDeadlineNanos = Long.MAX_VALUE;
     private long totalFlushBytes;
@@ -67,6 +71,7 @@ public final class BufferedShard implements ShardStorage {
         final List<Runnable> callbacks = new ArrayList<>();
         long sizeBytes;
         int frozenPartitionCount;
+        boolean isAwaitedByImport;
         volatile boolean isUrgent;
 
         /** Null until every partition is frozen. */
@@ -152,7 +157,8 @@ public final class BufferedShard implements ShardStorage {
             runningFlush = startFlush();
         }
         if (runningFlush != null) {
-            runningFlush.isUrgent = !runningFlush.callbacks.isEmpty()
+            runningFlush.isUrgent = runningFlush.isAwaitedByImport
+                    || !runningFlush.callbacks.isEmpty()
                     || !nextFlushCallbacks.isEmpty()
                     || backend.isSpaceScarce()
                     || unflushedBytes.getByteCount() >= options.flushBytes() / URGENT_FLUSH_DIVISOR;
@@ -243,6 +249,7 @@ public final class BufferedShard implements ShardStorage {
 
     @Override
     public boolean canAcceptSnapshotChunk() {
+        isImportWaiting |= isNearPressure();
         return !isNearPressure() && !installer.isQueueFull();
     }
 
@@ -296,6 +303,8 @@ public final class BufferedShard implements ShardStorage {
         backend.beginFlush(flush.changes);
         flush.callbacks.addAll(nextFlushCallbacks);
         nextFlushCallbacks.clear();
+        flush.isAwaitedByImport = isImportWaiting;
+        isImportWaiting = false;
         flush.sizeBytes = unflushedBytes.getByteCount();
         totalFlushBytes += flush.sizeBytes;
         unflushedBytes.reset();
@@ -306,8 +315,8 @@ public final class BufferedShard implements ShardStorage {
     }
 
     private void freezeNextPartitions(Flush flush) {
-        int partitionsPerTick =
-                Math.ceilDiv(partitions.size(), flush.isUrgent ? URGENT_FREEZE_TICK_COUNT : FREEZE_TICK_COUNT);
+        int urgentTickCount = flush.isAwaitedByImport ? IMPORT_FREEZE_TICK_COUNT : URGENT_FREEZE_TICK_COUNT;
+        int partitionsPerTick = Math.ceilDiv(partitions.size(), flush.isUrgent ? urgentTickCount : FREEZE_TICK_COUNT);
         int endIndex = Math.min(partitions.size(), flush.frozenPartitionCount + partitionsPerTick);
         for (int index = flush.frozenPartitionCount; index < endIndex; index++) {
             if (partitions.get(index).freezeChanges(flush.changes)) {

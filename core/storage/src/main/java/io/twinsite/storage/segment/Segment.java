@@ -197,8 +197,8 @@ public sealed class Segment permits LogSegment {
 
     /** Like {@link #writeThrough}, but returns false if the disk is full. */
     public boolean tryWriteThrough(int endOffset, DiskWork work) {
-        fileBytes =
-                new SyncingWriter(disk, scheduler).writeSuffix(fileName, data.asSlice(0, endOffset), fileBytes, work);
+        fileBytes = new SyncingWriter(disk, scheduler)
+                .writeSegmentSuffix(fileName, data.asSlice(0, endOffset), fileBytes, work);
         return fileBytes >= endOffset;
     }
 

@@ -27,14 +27,19 @@ class BufferedShardTest implements DocumentBackend {
     private final List<BooleanSupplier> urgencyByFlush = new ArrayList<>();
 
     // The executor runs nothing, so the first flush stays in progress.
-    private final BufferedShard shard = new BufferedShard(
-            0,
-            EngineOptions.createDefault(1, 1).withFlushPolicy(FLUSH_BYTES, Duration.ofHours(1)),
-            new MemoryKeyValueStore(),
-            this,
-            _ -> {},
-            new SnapshotFiles(new MemoryDisk(), new DiskScheduler(EngineClock.SYSTEM), Runnable::run),
-            new ChangeFiles(new MemoryDisk(), new DiskScheduler(EngineClock.SYSTEM), ChangeRetention.createDefault(1)));
+    private final BufferedShard shard = createShard(1);
+
+    private BufferedShard createShard(int partitionCount) {
+        return new BufferedShard(
+                0,
+                EngineOptions.createDefault(partitionCount, 1).withFlushPolicy(FLUSH_BYTES, Duration.ofHours(1)),
+                new MemoryKeyValueStore(),
+                this,
+                _ -> {},
+                new SnapshotFiles(new MemoryDisk(), new DiskScheduler(EngineClock.SYSTEM), Runnable::run),
+                new ChangeFiles(
+                        new MemoryDisk(), new DiskScheduler(EngineClock.SYSTEM), ChangeRetention.createDefault(1)));
+    }
 
     @Override
     public Documents openDocuments(int partition, KeyValueReader store, UnflushedBytes unflushedBytes) {
@@ -65,6 +70,19 @@ class BufferedShardTest implements DocumentBackend {
     void makesFlushUrgentWhenCallbackWaits() {
         shard.getPartition(0).requestFlush(() -> {});
         shard.tick(0, _ -> {});
+
+        assertThat(urgencyByFlush).map(BooleanSupplier::getAsBoolean).containsExactly(true);
+    }
+
+    @Test
+    void startsWritingWithinTwoTicksWhileSnapshotWaits() {
+        urgencyByFlush.clear();
+        BufferedShard receiver = createShard(32);
+        receiver.getPartition(0).getDocuments().putDocument(createDocument(Key.of("imported"), 1, 3 * FLUSH_BYTES));
+        assertThat(receiver.canAcceptSnapshotChunk()).isFalse();
+
+        receiver.tick(0, _ -> {});
+        receiver.tick(0, _ -> {});
 
         assertThat(urgencyByFlush).map(BooleanSupplier::getAsBoolean).containsExactly(true);
     }
