@@ -61,8 +61,8 @@ clients whose requests took seconds. At 600,000, no node's queue took over 1 s t
 - **Nearly twice the writes take a seventh more CPU,** so the cost at the customer's rate is still per turn and per packet. A turn handles 2.3 client writes, because every socket read and sync ends with one.
 - **The clients were the limit.** The first run at 300,000 gave each client six threads, and so 576 connections and about one packet per request. That saturated their tunnels: writes took 561 / 28,443 ms and 454,000 requests
   failed, while the nodes measured 14 / 134. With one thread the tunnel still took 70% of a core. The preload had the same six threads. The next run needs twice as many, smaller clients.
-- **Retention did not cover 3 minutes.** The peers held 16 GB on their 24 GB disks, so we suspect its disk limit; the samples do not show it. The returning node also refused 29 snapshots for lack of space to stage them.
-- **Slow hosts now lose leaderships,** and nodes led between 0 and 40 partitions. Shards logged 1,585 handovers for overload in 30 minutes. Whether that many help or only move load is unknown.
+- **Retention did not cover 3 minutes.** The peers held 16 GB on their 24 GB disks, and [its disk limit](log-retention.md#a-24-gb-disk) ended it with 6 GB free. The returning node also refused 29 snapshots for lack of space to stage them.
+- **Slow hosts now lose leaderships,** and nodes led between 0 and 40 partitions. Shards logged 1,585 handovers for overload in 30 minutes. [Most of them helped](leaders-follow-capacity.md#handovers-on-separate-machines).
 - **The smallest cluster for 300,000 was not tested.** 670,000 on 48 nodes suggests 24 without a failure.
 
 ## The slice

@@ -55,6 +55,18 @@ The aim of a tenth of the absence is not met here. After the absence of 50 s, th
 
 In another run, a node received 500,000 missed writes (175 MB) in 8 s, after a start of 13 s. Its two shards computed for 3.2 s of that and waited 10 s for a CPU. That is about 6 µs per write in a cold JVM. Extrapolated to the 37,500 writes/s that a node stores at the target, two shards would need an eighth of the absence, plus the imports and the start. So the next gains are in the apply path and the start, not in the window or the log.
 
+## A 24 GB disk
+
+[At full size](full-size-0.4.0.md), an absence of 180 s ended in snapshots. The samples lack the retained bytes, but the engine's size jumps when the log gives up its files.
+On all six peers that happened 163 to 193 s into the absence, after 4.5 to 5.4 GB of log, with 18.5 to 18.9 GB in use and about 6 GB free. The rule was that the retained bytes
+take at most half of the spare space, so the margin grew with the absence.
+
+The margin only has to last until the cleaner frees the retained files, and all writes wait once that is 2 GiB behind. It is now at most 2 GiB. Extrapolated from the peers' growth of
+17 MB/s, the same disks cover about 6 minutes. Collecting garbage more eagerly meanwhile would add about 4 more, at the cost of a slower site while a node is down; that was not built.
+
+The returning node accepted 32 snapshots of 137 MB at once. Their files passed a third of the free space at one moment, which failed all that were in progress. Each failure
+shows only at its snapshot's end, so 29 were sent twice. An offer now waits while the estimated sizes of the running ones would not fit. Pausing them instead would have blocked the peer's window for the one that should finish.
+
 ## What failed
 
 - **Retention before its disk limit.** The first version kept entries up to twice `wal_size` whatever the free space. A follower on a full disk then needed a new segment, stopped acknowledging, and blocked the replacement of a dead node (`PlacementSpaceTest`).
