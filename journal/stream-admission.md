@@ -76,7 +76,7 @@ separate keys. RocksDB's flushes and the garbage collector took most of a loser'
 The site that falls behind first has its engine filled by the other's losers, within the guaranteed rate. Its own clients then stall, the other site writes alone at full speed, and
 the lag grew to 44 s. A control that runs afterwards still pays for that backlog, so a ratio from alternating rounds looks too good: it was 0.9.
 
-Stopping the stream before the engine's last room, when it is the main user, would protect the local writes. That was not built.
+The streams now [stop before the engine's last room](inbound-share.md).
 
 ## Classes
 

@@ -18,6 +18,9 @@ public record ClusterCounters(Map<String, Long> values) {
     public static final String METADATA_READS = "twinsite_store_metadata_reads_total";
     public static final String DISCARDED_BODIES = "twinsite_store_bodies_discarded_total";
     public static final String LOST_LEADERS = "twinsite_lost_leaders_total";
+    public static final String LOST_CONFLICTS = "twinsite_store_conflicts_lost_total";
+    public static final String OVERLOAD_REFUSALS = "twinsite_store_overload_refusals_total";
+
     private static final String PURGED_TOMBSTONES = "twinsite_store_tombstones_purged_total";
 
     private static final Pattern SAMPLE = Pattern.compile("(?m)^(twinsite_\\w+_total)\\{.*} (\\S+)$");

@@ -53,6 +53,15 @@ public interface ShardStorage {
     /** Returns whether pressure is close, so that work which can wait should leave the remaining room to clients. */
     boolean isNearPressure();
 
+    /** Attributes {@code byteCount} of the changes just applied to the other site's documents. */
+    void countReplicatedBytes(long byteCount);
+
+    /**
+     * Returns whether the other site's documents and the conflict log may grow further, after {@code pendingConflictBytes}.
+     * They leave a part of the room to clients, and must not make the next flush slow.
+     */
+    boolean hasRoomForReplication(long pendingConflictBytes);
+
     /** Returns the number of segments by which the node's writes have outrun its cleaner, since that last had time to spare. */
     int getCleanerDebtSegmentCount();
 

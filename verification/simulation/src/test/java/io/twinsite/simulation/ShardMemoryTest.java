@@ -19,7 +19,6 @@ import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
 import io.twinsite.storage.wal.WalOptions;
-import io.twinsite.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +110,6 @@ class ShardMemoryTest {
 
     /** The target cannot tell from a message's size that it will copy a large winner. */
     @Test
-    @ExpectedFailure(messagePattern = "(?s).*faster than the storage engine flushes.*")
     void refusesNoSmallWriteWhileSmallWritesLoseToLargeDocuments() {
         Runnable healLink = scenario.cutLink();
         for (int index = 0; index < DOCUMENT_COUNT; index++) {

@@ -64,7 +64,7 @@ public final class WinnerStore {
         if (current.deleted() || findCopy(key, current.version()) != null) {
             return true;
         }
-        if (!resourceLimits.hasWinnerCapacity()) {
+        if (!resourceLimits.hasWinnerCapacity() || !hasEngineRoomFor(key)) {
             return false;
         }
         if (findInlineWinner(key, current.version()) != null) {
@@ -83,8 +83,16 @@ public final class WinnerStore {
 
     /** Returns whether a drain may apply another entry of {@code key}, which may copy the document. */
     public boolean hasCapacityFor(Key key) {
-        return resourceLimits.hasWinnerCapacity()
-                || state.getCommitted().getStorage().getDocuments().estimateSizeBytes(key) < LARGE_CONTENT_BYTES;
+        return resourceLimits.hasWinnerCapacity() || !isLargeDocument(key);
+    }
+
+    /** Returns false if a copy of the document for a loser from the other site would take the clients' room in the engine. */
+    public boolean hasEngineRoomFor(Key key) {
+        return resourceLimits.hasRoomForReplication() || !isLargeDocument(key);
+    }
+
+    private boolean isLargeDocument(Key key) {
+        return state.getCommitted().getStorage().getDocuments().estimateSizeBytes(key) >= LARGE_CONTENT_BYTES;
     }
 
     /** Runs {@code write}. If it replaces a lock holder's {@code version}, keeps that content for later losers. */

@@ -39,6 +39,7 @@ final class DocumentLock {
 
     private static final int MIN_LARGE_WRITE_BYTES = 16 << 10;
 
+    private static final long ROOM_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long REMOTE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final LockServices services;
@@ -56,6 +57,9 @@ final class DocumentLock {
     private final PendingLoads loads = new PendingLoads();
     private TimerQueue.@Nullable Timer expiryTimer;
     private @Nullable QueuedLock queuedLock;
+
+    /** Whether P4's deadline may apply. It does not to replicated writes that were queued only for memory or a load. */
+    private boolean mayHaveDeadline;
 
     /** The holder's requests that arrived before the expiry and have yet to execute. */
     private int waitingReleaseCount;
@@ -130,6 +134,7 @@ final class DocumentLock {
 
     /** Continues what the previous leader left: the lock's expiry, or the drain. */
     void resume() {
+        mayHaveDeadline = true;
         if (isLocked()) {
             startExpiryTimer();
             expireByRemoteClock(lockRecord.token);
@@ -157,6 +162,7 @@ final class DocumentLock {
 
     /** Grants the lock now or, if there is a queue, after its present entries. No lock may be held or queued. */
     void requestLock(Request.Lock request, Consumer<Response> callback) {
+        mayHaveDeadline = true;
         queuedLock = new QueuedLock(lockRecord.tailPosition, request, callback);
         if (lockRecord.getQueueLength() == 0) {
             grantQueuedLockIfNext();
@@ -330,6 +336,12 @@ final class DocumentLock {
     /** Returns false while the document is being loaded, or the shard's drains hold too much uncommitted data. */
     private boolean tryPrepareBatch(WorkQueue workQueue) {
         var documents = state.getCommitted().getStorage().getDocuments();
+        if (!mayHaveDeadline
+                && lockRecord.localWriteCount == 0
+                && !services.winners().hasEngineRoomFor(key)) {
+            drainTask.pauseBatches(ROOM_CHECK_INTERVAL_NANOS);
+            return false;
+        }
         int storedBytes = documents.estimateSizeBytes(key);
         long meanEntryBytes = (lockRecord.queuedBytes + lockRecord.rewriteBytes) / lockRecord.getQueueLength();
         if (storedBytes + meanEntryBytes >= MIN_LARGE_WRITE_BYTES

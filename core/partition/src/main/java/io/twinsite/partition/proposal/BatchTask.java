@@ -78,7 +78,8 @@ public final class BatchTask {
         }
     }
 
-    private void pauseBatches(long delayNanos) {
+    /** Delays the batch after the running one. */
+    public void pauseBatches(long delayNanos) {
         isQueued = true;
         state.startTimer(delayNanos, () -> {
             isQueued = false;

@@ -106,7 +106,8 @@ public final class InboundStream {
 
     /** Call it for a message that waits if the result is true. */
     public boolean isStorageOverloaded() {
-        boolean isOverloaded = state.getContext().getStorage().isUnderPressure();
+        boolean isOverloaded = state.getContext().getStorage().isUnderPressure()
+                || !state.getContext().getResourceLimits().hasRoomForReplication();
         if (isOverloaded) {
             state.getContext().getFollowerPriority().recordStreamWait();
         }

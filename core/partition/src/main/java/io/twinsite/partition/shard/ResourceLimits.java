@@ -107,6 +107,11 @@ public final class ResourceLimits {
         return winnerCopies.hasCapacity();
     }
 
+    /** Returns whether the other site's writes may take more of the engine's room. */
+    public boolean hasRoomForReplication() {
+        return storage.hasRoomForReplication(winnerCopies.getUsedBytes());
+    }
+
     public void addPendingWinnerBytes(long deltaBytes) {
         winnerCopies.reserveBytes(deltaBytes);
     }

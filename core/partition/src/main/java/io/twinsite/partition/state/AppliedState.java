@@ -267,6 +267,9 @@ public final class AppliedState {
         } else if (effect == DocumentEffect.IMPORT) {
             changeFeed.recordChange(record, Change.Kind.IMPORT);
         }
+        if (effect == DocumentEffect.REPLICATED_WRITE) {
+            context.getStorage().countReplicatedBytes(record.getRecordBytes());
+        }
         if (effect == DocumentEffect.LOCAL_WRITE && reader.getSequence() > loadedSequence) {
             storage.getMutationLog().appendWrite(reader.getSequence(), record, reader.getCreatedMillis());
         }

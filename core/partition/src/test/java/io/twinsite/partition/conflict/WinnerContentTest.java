@@ -151,10 +151,30 @@ class WinnerContentTest {
 
         assertThat(west.getContext().getResourceLimits().getPendingBytes()).isLessThan(10 << 20);
         west.runUntilIdle();
+        assertThat(west.listConflicts().size()).isLessThan(32);
+        west.flushEngines();
+        west.runFor(Duration.ofSeconds(1));
         assertThat(west.listConflicts())
                 .hasSize(32)
                 .extracting(ConflictRecord::winnerContent)
                 .containsOnly(WinnerContent.of(Content.ofRaw(0, body)));
+    }
+
+    @Test
+    void copiesLargeWinnersWithoutWaitingForFlushAfterLocksExpire() {
+        byte[] body = new byte[1 << 20];
+        new Random(1).nextBytes(body);
+        for (int index = 0; index < 32; index++) {
+            Key key = Key.of("key-" + index);
+            east.putDocument(key, "loser");
+            west.executeRequest(new Request.Write(key, new Update.Put(0, body), Condition.NONE));
+            west.executeRequest(new Request.Lock(key, 1_000));
+        }
+        new TestStream(east, west).deliverAll();
+
+        west.runFor(Duration.ofSeconds(2));
+
+        assertThat(west.listConflicts().size()).isEqualTo(32);
     }
 
     private void deliverLoser() {

@@ -215,6 +215,18 @@ public final class BufferedShard implements ShardStorage {
     }
 
     @Override
+    public void countReplicatedBytes(long byteCount) {
+        unflushedBytes.countReplicatedBytes(byteCount);
+    }
+
+    @Override
+    public boolean hasRoomForReplication(long pendingConflictBytes) {
+        return unflushedBytes.getReplicationCost(pendingConflictBytes) / (PRESSURE_FLUSH_MULTIPLE - 1)
+                        < options.flushBytes()
+                && !store.isConflictLogBehind();
+    }
+
+    @Override
     public int getCleanerDebtSegmentCount() {
         return backend.getCleanerDebtSegmentCount();
     }

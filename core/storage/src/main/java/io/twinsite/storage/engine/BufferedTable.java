@@ -48,10 +48,15 @@ final class BufferedTable implements RecordTable, BufferedComponent {
     @Override
     public void putRecord(byte[] key, byte[] value) {
         byte[] replaced = buffer.putValue(space.createKey(key), value);
-        unflushedBytes.addBytes(HeapSizes.estimateArrayBytes(value.length)
+        long deltaBytes = HeapSizes.estimateArrayBytes(value.length)
                 + (replaced == null
                         ? HEAP_BYTES_PER_CHANGE + key.length
-                        : -HeapSizes.estimateArrayBytes(replaced.length)));
+                        : -HeapSizes.estimateArrayBytes(replaced.length));
+        if (space.holdsConflictContents()) {
+            unflushedBytes.addConflictBytes(deltaBytes);
+        } else {
+            unflushedBytes.addBytes(deltaBytes);
+        }
     }
 
     @Override

@@ -5,12 +5,31 @@ public final class UnflushedBytes {
     private long byteCount;
     private long backlogByteCount;
 
+    // Both are parts of byteCount.
+    private long replicatedByteCount;
+    private long conflictByteCount;
+
     public void addBytes(long delta) {
         byteCount += delta;
     }
 
     void addBacklogBytes(long delta) {
         backlogByteCount += delta;
+    }
+
+    void addConflictBytes(long delta) {
+        byteCount += delta;
+        conflictByteCount += delta;
+    }
+
+    void countReplicatedBytes(long delta) {
+        replicatedByteCount += delta;
+    }
+
+    /** Conflict records count twice, because a flush writes their contents, and those of documents are in the log already. */
+    long getReplicationCost(long pendingConflictBytes) {
+        return Math.min(replicatedByteCount, byteCount - conflictByteCount)
+                + 2 * (conflictByteCount + pendingConflictBytes);
     }
 
     long getByteCount() {
@@ -25,5 +44,7 @@ public final class UnflushedBytes {
     void reset() {
         byteCount = 0;
         backlogByteCount = 0;
+        replicatedByteCount = 0;
+        conflictByteCount = 0;
     }
 }

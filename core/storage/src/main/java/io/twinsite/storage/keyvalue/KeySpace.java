@@ -38,6 +38,10 @@ public record KeySpace(int partition, int spaceId) {
         return new KeySpace(Short.toUnsignedInt(ByteBuffer.wrap(key).getShort()), getSpaceId(key));
     }
 
+    public boolean holdsConflictContents() {
+        return spaceId == CONFLICT_RECORDS || spaceId == CONFLICT_COPIES;
+    }
+
     public static int getSpaceId(byte[] key) {
         return key[PREFIX_BYTES - 1];
     }

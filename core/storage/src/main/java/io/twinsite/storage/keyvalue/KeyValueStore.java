@@ -29,6 +29,11 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
         return false;
     }
 
+    /** Returns whether more conflict records would soon stall all commits. Never blocks. */
+    default boolean isConflictLogBehind() {
+        return false;
+    }
+
     /** Throws {@link io.twinsite.storage.StorageException} if background work failed. */
     default void throwIfFailed() {}
 

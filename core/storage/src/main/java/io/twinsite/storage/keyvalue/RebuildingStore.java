@@ -51,6 +51,7 @@ public final class RebuildingStore implements KeyValueStore {
     private volatile @Nullable String rebuildCause;
     private volatile @Nullable RuntimeException failure;
     private volatile boolean isSpaceScarce;
+    private volatile boolean isConflictLogBehind;
     private boolean isReopened;
     private long nextScrubNanos = System.nanoTime();
 
@@ -111,6 +112,18 @@ public final class RebuildingStore implements KeyValueStore {
     @Override
     public boolean hasUnlocatedDamage() {
         return rebuildCause != null;
+    }
+
+    /** Returns the result of the last {@link #sampleConflictLog}. */
+    @Override
+    public boolean isConflictLogBehind() {
+        return isConflictLogBehind;
+    }
+
+    /** Returns the nanoseconds until the next call. It may wait for RocksDB's mutex, so no shard may call it. */
+    public long sampleConflictLog() {
+        isConflictLogBehind = failure == null && readStore(() -> store.hasConflictMemtableBacklog());
+        return POLL_INTERVAL_NANOS;
     }
 
     @Override

@@ -40,6 +40,13 @@ public final class RocksConfiguration implements AutoCloseable {
     private static final double MAX_TRASH_RATIO = 0.8;
 
     private static final long MEMTABLE_BYTES = 32L << 20;
+
+    /**
+     * The inbound streams wait once two memtables of conflict records are full. The others take what was admitted by then,
+     * without a write stall. The default family has as many, because its flushes wait behind those.
+     */
+    private static final int CONFLICT_MEMTABLE_COUNT = 6;
+
     private static final long MIN_BLOB_BYTES = 128L << 10;
     private static final long MIN_MUTATION_BLOB_BYTES = 2L << 10;
     private static final long MAX_LOG_BYTES = 128L << 20;
@@ -84,7 +91,8 @@ public final class RocksConfiguration implements AutoCloseable {
                 cacheBytes, AUTOMATIC_SHARD_BITS, /* strictCapacityLimit= */ false, INDEX_AND_FILTER_CACHE_FRACTION);
         memtableManager = new WriteBufferManager(Math.max(MEMTABLE_BYTES, cacheBytes / 2), blockCache);
         databaseOptions.setWriteBufferManager(memtableManager);
-        separateLargeValues(addFamily("default").setCompressionType(CompressionType.LZ4_COMPRESSION));
+        separateLargeValues(addFamily("default").setCompressionType(CompressionType.LZ4_COMPRESSION))
+                .setMaxWriteBufferNumber(CONFLICT_MEMTABLE_COUNT);
         // A backlog is deleted in the order of its writing, so its blob files become garbage as a whole. Compactions
         // move only its keys, and leave the disk to the write-ahead log. SpaceReclaimer handles the exceptions.
         separateLargeValues(addTieredFamily("mutations", KeySpace.MUTATIONS))
@@ -93,6 +101,7 @@ public final class RocksConfiguration implements AutoCloseable {
         // A flush writes the new records of all partitions to one blob file, so a purge by time frees whole files.
         separateLargeValues(addFamily("conflicts", KeySpace.CONFLICT_RECORDS, KeySpace.CONFLICT_COPIES)
                         .setCompressionType(CompressionType.LZ4_COMPRESSION))
+                .setMaxWriteBufferNumber(CONFLICT_MEMTABLE_COUNT)
                 .setMinBlobSize(0)
                 .setBlobFileSize(MEMTABLE_BYTES)
                 .setEnableBlobGarbageCollection(false);

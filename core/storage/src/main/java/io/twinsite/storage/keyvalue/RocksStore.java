@@ -224,6 +224,16 @@ public class RocksStore implements KeyValueStore {
                 .forEach(log -> update.accept(new ProtectedFile(log.file())));
     }
 
+    /** Returns whether a full memtable of conflict records waits for the flush of another. */
+    boolean hasConflictMemtableBacklog() {
+        try {
+            return database.isOwningHandle()
+                    && database.getLongProperty(getConflictFamily(), "rocksdb.num-immutable-mem-table") > 1;
+        } catch (RocksDBException exception) {
+            throw translateException(exception);
+        }
+    }
+
     void flushMemtables() {
         try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             runOperation(() -> database.flush(options, families));

@@ -58,6 +58,7 @@ final class FileEnvironment implements EngineEnvironment {
     public KeyValueStore openStore() {
         startLoop("rocksdb-throttle", rocksThrottle::runRound);
         var store = new RebuildingStore(directory.resolve("rocksdb"), partitionCount, this::createRocksConfiguration);
+        startLoop("rocksdb-monitor", store::sampleConflictLog);
         startLoop("engine-scrub", () -> runStoreRound(store));
         return store;
     }
