@@ -29,9 +29,13 @@ run_bench() {
   taskset --cpu-list "$CLIENT_CPUS" bin/twinsite bench "$@"
 }
 
-# Starts an empty cluster; the arguments go to `twinsite up`.
+# Starts an empty cluster, which is deleted at the exit; the arguments go to `twinsite up`.
 start_twinsite() {
   trap stop_twinsite EXIT
+  start_nodes "$@"
+}
+
+start_nodes() {
   "$SERVER_LAUNCHER" up --detach --node-cpus "$SERVER_CPUS" --link-cpus "$LINK_CPUS" --heap 4GiB "$@" >/dev/null
 }
 

@@ -1,14 +1,18 @@
 #!/usr/bin/env bash
-# Logs RECORD_COUNT conflicts whose keys rise with their time. Then times pages and a purge of the older half, each beside a run of
-# `twinsite bench` with its history check, and prints the size of the log's files. Requires curl and jq.
+# Times pages and a purge of a large conflict log, each beside a run of `twinsite bench` with its history check. Requires curl and jq.
 #
-#   conflict-log.sh [RECORD_COUNT [RATE [UP_OPTION...]]]
+#   conflict-log.sh prepare DIR [ROUND_COUNT [RECORDS_PER_ROUND [UP_OPTION...]]]
+#   conflict-log.sh measure DIR [RATE]
+#
+# `prepare` leaves a stopped cluster in DIR, whose records' keys rise with their time. Each `measure` purges its oldest round.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 
-readonly RECORD_COUNT=${1:-20000000} RATE=${2:-5000}
-readonly MEASURED_SECONDS=20 WARMUP_SECONDS=6 START_DELAY_SECONDS=15 RECLAIM_SECONDS=45 HEAD_START_SECONDS=15
-readonly RESPONSE_FILE=$TWINSITE_DIRECTORY/response.json
+readonly ACTION=${1:?usage: conflict-log.sh prepare|measure DIR [ARGUMENT...]}
+rmdir "$TWINSITE_DIRECTORY"
+TWINSITE_DIRECTORY=${2:?the cluster directory is missing}
+readonly MEASURED_SECONDS=15 WARMUP_SECONDS=3 START_DELAY_SECONDS=12 RECLAIM_SECONDS=60 LOSERS_PER_KEY=4
+readonly RESPONSE_FILE=$TWINSITE_DIRECTORY/response.json ROUND_ENDS_FILE=$TWINSITE_DIRECTORY/round-ends.txt
 
 # Prints the seconds of the request, and stores its response in RESPONSE_FILE. Further arguments go to curl.
 time_request() {
@@ -17,30 +21,33 @@ time_request() {
     curl --config - --silent --show-error --fail-with-body --output "$RESPONSE_FILE" --write-out '%{time_total}' "${@:2}"
 }
 
+# Writes $3 keys from the index $2 at the site $1, each $4 times.
 load_documents() {
-  awk -v count="$RECORD_COUNT" -v site="$1" 'BEGIN {
-    for (i = 0; i < count; i++) {
-      printf "{\"key\":\"shipment::%09d\",\"body\":{\"site\":\"%s\",\"load\":\"", i, site
+  awk -v first="$2" -v count="$3" -v repeats="$4" -v site="$1" 'BEGIN {
+    srand()
+    for (i = 0; i < count * repeats; i++) {
+      printf "{\"key\":\"shipment::%09d\",\"body\":{\"site\":\"%s\",\"load\":\"", first + i % count, site
       for (j = 0; j < 9; j++) printf "%08x", rand() * 2^31
       print "\"}}"
     }
-  }' | taskset --cpu-list "$CLIENT_CPUS" bin/twinsite load --site "$1" - >/dev/null 2>&1
+  }' | taskset --cpu-list "$CLIENT_CPUS" bin/twinsite load --site "$1" --overwrite --json - >/dev/null
 }
 
+# Short backlogs keep their bodies, and the winners stay in the page cache.
 create_conflicts() {
-  bin/twinsite link cut >/dev/null
-  # West's writes are the older ones, so east holds the records.
-  load_documents west &
-  sleep $HEAD_START_SECONDS
-  load_documents east
-  wait $!
-  bin/twinsite link heal >/dev/null
-  replay_start_time=$EPOCHSECONDS
-  until time_request /v1/status >/dev/null && jq --exit-status '[.sites[].replication.backlog_count] | add == 0' "$RESPONSE_FILE" >/dev/null; do
-    sleep 1
+  local round key_count=$(($2 / LOSERS_PER_KEY))
+  for ((round = 0; round < $1; round++)); do
+    bin/twinsite link cut >/dev/null
+    # West's writes are the older ones, so east holds the records.
+    load_documents west $((round * key_count)) $key_count $LOSERS_PER_KEY
+    load_documents east $((round * key_count)) $key_count 1
+    bin/twinsite link heal >/dev/null
+    until time_request /v1/status >/dev/null && jq --exit-status '[.sites[].replication.backlog_count] | add == 0' "$RESPONSE_FILE" >/dev/null; do
+      sleep 1
+    done
+    format_time $((EPOCHSECONDS + 1)) >>"$ROUND_ENDS_FILE"
+    echo "round=$round seconds=$SECONDS"
   done
-  replay_seconds=$((EPOCHSECONDS - replay_start_time))
-  echo "replay: seconds=$replay_seconds"
 }
 
 format_time() {
@@ -95,17 +102,37 @@ run_beside_clients() {
     "\($name): write_p50_ms=\($latency.p50_millis) write_p99_ms=\($latency.p99_millis) passed=\(.passed)"' "$TWINSITE_DIRECTORY/bench.json"
 }
 
+measure_log() {
+  local round_ends
+  mapfile -t round_ends <"$ROUND_ENDS_FILE"
+  median_time=${round_ends[${#round_ends[@]} / 2]}
+  late_time=${round_ends[${#round_ends[@]} * 3 / 4 - 1]}
+  run_beside_clients warmup repeat_queries >/dev/null
+  run_beside_clients control true
+  print_log_size
+  run_beside_clients queries repeat_queries
+  run_beside_clients purge time_purge "${round_ends[0]}"
+  sed --in-place 1d "$ROUND_ENDS_FILE"
+  sleep $RECLAIM_SECONDS
+  print_log_size
+}
+
 update_build "$PWD"
 export TWINSITE_SKIP_BUILD=1
-start_twinsite "${@:3}"
-create_conflicts
-median_time=$(format_time $((replay_start_time + replay_seconds / 2)))
-late_time=$(format_time $((replay_start_time + replay_seconds * 3 / 4)))
-run_beside_clients control true
-print_log_size
-run_beside_clients queries repeat_queries
-run_beside_clients purge time_purge "$median_time"
-run_beside_clients reclaim true
-sleep $RECLAIM_SECONDS
-print_log_size
-time_queries
+trap '"$SERVER_LAUNCHER" down >/dev/null' EXIT
+case $ACTION in
+  prepare)
+    start_nodes "${@:5}"
+    create_conflicts "${3:-22}" "${4:-1000000}"
+    print_log_size
+    ;;
+  measure)
+    readonly RATE=${3:-5000}
+    start_nodes
+    measure_log
+    ;;
+  *)
+    echo "conflict-log.sh: the action must be prepare or measure: action=$ACTION" >&2
+    exit 2
+    ;;
+esac
