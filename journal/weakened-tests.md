@@ -112,7 +112,7 @@ block compression, the bulk commands, DCP, migration and overload shedding. It r
 | Weaker | Remainder |
 |---|---|
 | `SnapshotRateTest.convergesWithinSixtySecondsWithoutWrites` lost its expected failure, and its simulated disk reads 100 times as fast | Restored in the sixth review |
-| `bench --scenario transfer` locks no documents | A partition without its source has no majority, so P4 has no deadline there. `bench --faults` wipes disks under locks |
+| `bench --scenario transfer` locked no documents | The locks are back. [The checker was wrong](lock-deadline-evidence.md): it missed a lost majority beside a recovering replica |
 | `Linearizability` accepts `BELOW_PURGE_FLOOR` for any absent key, without comparing the floor | A needless refusal passed the simulator. Restored in the sixth review |
 
 | As strict | Reason |

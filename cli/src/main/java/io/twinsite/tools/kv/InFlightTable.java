@@ -30,11 +30,16 @@ final class InFlightTable {
         return slot;
     }
 
-    ResponseHandler removeRequest(int opaque) {
+    ResponseHandler getHandler(int opaque) {
         ResponseHandler handler = opaque >= 0 && opaque < slotCount ? handlers[opaque] : null;
         if (handler == null) {
             throw new IllegalStateException("response matches no request: opaque=" + opaque);
         }
+        return handler;
+    }
+
+    ResponseHandler removeRequest(int opaque) {
+        ResponseHandler handler = getHandler(opaque);
         handlers[opaque] = null;
         freeSlots[freeSlotCount++] = opaque;
         return handler;

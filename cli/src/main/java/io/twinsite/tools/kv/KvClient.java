@@ -177,10 +177,11 @@ public final class KvClient implements AutoCloseable {
         }
     }
 
-    private final class Call implements ResponseHandler {
+    private final class Call implements KvConnection.TimesListener {
         private final KvRequest request;
         private final long deadlineNanos;
         private final ResponseHandler handler;
+        private long sendNanos;
         private long refusedNanos;
         private long backoffNanos;
 
@@ -213,7 +214,24 @@ public final class KvClient implements AutoCloseable {
                     request.extras(),
                     keyField,
                     request.value());
-            connection.sendFrame(request.fence() == 0 ? frame : frame.withFence(request.fence()));
+            if (request.fence() != 0) {
+                frame = frame.withFence(request.fence());
+            }
+            if (handler.requestsServerTimes() && connection.hasServerTimes()) {
+                frame = frame.withTiming();
+                sendNanos = System.nanoTime();
+            }
+            connection.sendFrame(frame);
+        }
+
+        @Override
+        public long getSendNanos() {
+            return sendNanos;
+        }
+
+        @Override
+        public void onServerTimes(ServerTimes times) {
+            handler.onServerTimes(times);
         }
 
         private void onIdResponse(KvFrame response) {

@@ -16,7 +16,9 @@ import io.twinsite.protocol.config.Address;
 import io.twinsite.protocol.kv.KvFrame;
 import io.twinsite.protocol.kv.KvFrameParser;
 import io.twinsite.protocol.kv.KvMagic;
+import io.twinsite.protocol.kv.KvOpcode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +35,7 @@ final class KvConnection {
 
     private final InFlightTable inFlight = new InFlightTable();
     private final CompletableFuture<Void> connected = new CompletableFuture<>();
+    private final NodeClockOffset clockOffset = new NodeClockOffset();
     private final Address address;
     private final Consumer<KvFrame> pushListener;
     private final Executor flushScheduler;
@@ -41,7 +44,13 @@ final class KvConnection {
     private long lastInputNanos = System.nanoTime();
     private long busySinceNanos;
     private boolean hasCollections;
+    private boolean hasServerTimes;
     private String closeReason = "closed by the node";
+
+    /** A handler whose request may have {@link KvFrame#TIMING_ITEM}. */
+    interface TimesListener extends ResponseHandler {
+        long getSendNanos();
+    }
 
     KvConnection(
             EventLoop eventLoop,
@@ -88,6 +97,15 @@ final class KvConnection {
 
     void setHasCollections(boolean hasCollections) {
         this.hasCollections = hasCollections;
+    }
+
+    /** Returns whether the node accepted {@link io.twinsite.protocol.kv.KvFeature#SERVER_TIMES}, as 0.3.0 does not. */
+    boolean hasServerTimes() {
+        return hasServerTimes;
+    }
+
+    void setHasServerTimes(boolean hasServerTimes) {
+        this.hasServerTimes = hasServerTimes;
     }
 
     boolean isOpen() {
@@ -166,10 +184,16 @@ final class KvConnection {
         }
 
         private void dispatchFrame(KvFrame frame) {
-            if (frame.magic() == KvMagic.SERVER_PUSH) {
-                pushListener.accept(frame);
-            } else {
+            if (frame.magic() != KvMagic.SERVER_PUSH) {
                 inFlight.removeRequest(frame.opaque()).onResponse(frame);
+            } else if (frame.opcode() == KvOpcode.SERVER_TIMES) {
+                var times = ByteBuffer.wrap(frame.extras());
+                if (inFlight.getHandler(frame.opaque()) instanceof TimesListener listener) {
+                    listener.onServerTimes(clockOffset.convertTimes(
+                            listener.getSendNanos(), times.getLong(), times.getLong(), System.nanoTime()));
+                }
+            } else {
+                pushListener.accept(frame);
             }
         }
 

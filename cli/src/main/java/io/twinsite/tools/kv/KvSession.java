@@ -26,7 +26,8 @@ final class KvSession {
         KvFeature.CONFIG_PUSH,
         KvFeature.UNORDERED_EXECUTION,
         KvFeature.COLLECTIONS,
-        KvFeature.VERSION_VECTORS
+        KvFeature.VERSION_VECTORS,
+        KvFeature.SERVER_TIMES
     };
 
     private KvSession() {}
@@ -36,7 +37,10 @@ final class KvSession {
         return connection
                 .getConnectedFuture()
                 .thenCompose(_ -> sendCommand(connection, KvOpcode.HELLO, "twinsite-tools", encodeFeatures()))
-                .thenAccept(accepted -> connection.setHasCollections(hasFeature(accepted, KvFeature.COLLECTIONS)))
+                .thenAccept(accepted -> {
+                    connection.setHasCollections(hasFeature(accepted, KvFeature.COLLECTIONS));
+                    connection.setHasServerTimes(hasFeature(accepted, KvFeature.SERVER_TIMES));
+                })
                 .thenCompose(_ -> authenticate(connection, new ScramClient(cluster.username(), cluster.password())))
                 .thenCompose(_ -> sendCommand(connection, KvOpcode.SELECT_BUCKET, cluster.bucket(), NO_BYTES))
                 .thenCompose(_ -> fetchClusterMap(connection));

@@ -14,6 +14,14 @@ public interface ResponseHandler {
     /** Called just before each attempt. Every earlier attempt has had no effect. */
     default void onAttempt() {}
 
+    /** Returns whether to ask the node for {@link #onServerTimes}. */
+    default boolean requestsServerTimes() {
+        return false;
+    }
+
+    /** Called before the response to the last attempt, unless its port refused it or its node reports no times. */
+    default void onServerTimes(ServerTimes times) {}
+
     /** Delivers a response that the client made up because the server gave none. */
     default void onFailure(int status, String message) {
         onResponse(new KvFrame(

@@ -42,5 +42,8 @@ public final class KvFeature {
      */
     public static final int VERSION_VECTORS = 0x7f01;
 
+    /** A Twinsite extension. A document command may have the framing item {@link KvFrame#TIMING_ITEM}. */
+    public static final int SERVER_TIMES = 0x7f02;
+
     private KvFeature() {}
 }

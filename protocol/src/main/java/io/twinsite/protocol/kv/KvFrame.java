@@ -35,6 +35,9 @@ public record KvFrame(
     /** The ID and the length of the framing item that holds a write's fence. */
     public static final byte FENCE_ITEM = (byte) 0xe8;
 
+    /** The framing item, of length 0, that requests a {@link KvOpcode#SERVER_TIMES}. */
+    public static final byte TIMING_ITEM = (byte) 0xd0;
+
     public static KvFrame createRequest(
             int opcode, int partition, int opaque, long cas, byte[] extras, byte[] key, byte[] value) {
         return new KvFrame(KvMagic.REQUEST, opcode, DATATYPE_RAW, partition, opaque, cas, NO_BYTES, extras, key, value);
@@ -48,6 +51,34 @@ public record KvFrame(
                 .array();
         return new KvFrame(
                 KvMagic.FRAMED_REQUEST, opcode, datatype, partitionOrStatus, opaque, cas, item, extras, key, value);
+    }
+
+    /** Returns this request with {@link #TIMING_ITEM} after its other framing items. */
+    public KvFrame withTiming() {
+        byte[] items = ByteBuffer.allocate(framing.length + 1)
+                .put(framing)
+                .put(TIMING_ITEM)
+                .array();
+        return new KvFrame(
+                KvMagic.FRAMED_REQUEST, opcode, datatype, partitionOrStatus, opaque, cas, items, extras, key, value);
+    }
+
+    public static KvFrame createServerTimes(int opaque, long arrivalNanos, long completionNanos) {
+        byte[] times = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(arrivalNanos)
+                .putLong(completionNanos)
+                .array();
+        return new KvFrame(
+                KvMagic.SERVER_PUSH,
+                KvOpcode.SERVER_TIMES,
+                DATATYPE_RAW,
+                0,
+                opaque,
+                0,
+                NO_BYTES,
+                times,
+                NO_BYTES,
+                NO_BYTES);
     }
 
     @Override

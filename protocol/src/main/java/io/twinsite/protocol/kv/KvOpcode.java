@@ -80,5 +80,11 @@ public final class KvOpcode {
     /** The opcode of a {@link KvMagic#SERVER_PUSH}. Extras: epoch (8 bytes), revision (8 bytes). */
     public static final int CLUSTER_CONFIG_CHANGED = 0x01;
 
+    /**
+     * Twinsite's own {@link KvMagic#SERVER_PUSH}, which precedes the response with its opaque. Extras: the nanoseconds of the
+     * node's monotonic clock at which it read the request (8 bytes), and at which it had the result (8 bytes).
+     */
+    public static final int SERVER_TIMES = 0xed;
+
     private KvOpcode() {}
 }

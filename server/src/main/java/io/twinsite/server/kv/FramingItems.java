@@ -30,11 +30,11 @@ final class FramingItems {
             byte item = framing[offset];
             if (!((mayPreserve && item == PRESERVE_EXPIRY)
                             || (mayFence && item == KvFrame.FENCE_ITEM)
-                            || isDurability(item))
+                            || item == KvFrame.TIMING_ITEM || isDurability(item))
                     || offset + getItemBytes(item) > framing.length) {
                 throw new RefusedException(
                         KvStatus.NOT_SUPPORTED,
-                        "framing may hold only a durability requirement, preserveExpiry for a write of a body, and a fence for that or a remove: first_byte=0x%02x, framing_bytes=%d"
+                        "framing may hold only a durability requirement, a timing request, preserveExpiry for a write of a body, and a fence for that or a remove: first_byte=0x%02x, framing_bytes=%d"
                                 .formatted(item, framing.length));
             }
             preservesExpiry |= item == PRESERVE_EXPIRY;
@@ -44,12 +44,22 @@ final class FramingItems {
 
     /** {@code framing} must have passed {@link #parsePreservesExpiry}. */
     static long findFence(byte[] framing) {
+        int offset = findItemOffset(framing, KvFrame.FENCE_ITEM);
+        return offset < 0 ? Request.RenewFence.NO_FENCE : ByteBuffer.wrap(framing).getLong(offset + 1);
+    }
+
+    static boolean hasTimingItem(byte[] framing) {
+        return findItemOffset(framing, KvFrame.TIMING_ITEM) >= 0;
+    }
+
+    /** Returns -1 if no item starts with {@code firstByte}. */
+    private static int findItemOffset(byte[] framing, byte firstByte) {
         for (int offset = 0; offset < framing.length; offset += getItemBytes(framing[offset])) {
-            if (framing[offset] == KvFrame.FENCE_ITEM) {
-                return ByteBuffer.wrap(framing).getLong(offset + 1);
+            if (framing[offset] == firstByte) {
+                return offset;
             }
         }
-        return Request.RenewFence.NO_FENCE;
+        return -1;
     }
 
     private static boolean isDurability(byte firstByte) {

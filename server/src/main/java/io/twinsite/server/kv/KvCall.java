@@ -35,6 +35,7 @@ final class KvCall extends TimedCallback implements OutgoingFrame, WriteCallback
     private int frameBytes;
     private @Nullable PathLookup lookup;
     private boolean hasZeroToken;
+    private boolean reportsTimes;
     private long cas;
     private long token;
     private long eastTimestamp;
@@ -65,6 +66,7 @@ final class KvCall extends TimedCallback implements OutgoingFrame, WriteCallback
         frameBytes = newFrameBytes;
         lookup = null;
         hasZeroToken = false;
+        reportsTimes = false;
         isRead = false;
         bodyBytes = 0;
     }
@@ -96,6 +98,17 @@ final class KvCall extends TimedCallback implements OutgoingFrame, WriteCallback
     /** Sets whether the command names only local attributes, so that its mutation token is zero. */
     void setHasZeroToken(boolean isZero) {
         hasZeroToken = isZero;
+    }
+
+    void setReportsTimes(boolean newReportsTimes) {
+        reportsTimes = newReportsTimes;
+    }
+
+    /** Sends the {@link KvOpcode#SERVER_TIMES} of a command that has its result, if it asked for them. */
+    void sendTimes(ResponseWriter writer) {
+        if (reportsTimes) {
+            writer.sendFrame(KvFrame.createServerTimes(opaque, getReadNanos(), System.nanoTime()));
+        }
     }
 
     int getPendingBytes() {

@@ -36,7 +36,8 @@ final class KvSession {
             KvFeature.VIRTUAL_ATTRIBUTES,
             KvFeature.KNOWN_REVISION,
             KvFeature.REVISION_PUSH,
-            KvFeature.VERSION_VECTORS);
+            KvFeature.VERSION_VECTORS,
+ KvFeature.SERVER_TIMES);
 
     private final Authenticator authenticator;
     private final boolean tls;

@@ -117,6 +117,7 @@ final class RequestDispatcher {
         KvCall call =
                 startCall(TimedCallback.selectStage(request), frame.opcode(), frame.opaque(), frame.getSizeBytes());
         call.setLookup(lookup);
+        call.setReportsTimes(FramingItems.hasTimingItem(frame.framing()));
         call.setHasZeroToken(ResponseEncoder.namesOnlyLocalAttributes(request));
         account.reserveBytes((long) frame.getSizeBytes() + call.getPendingBytes());
         getOpenBatch(partition).addRequest(request, call);
@@ -131,6 +132,7 @@ final class RequestDispatcher {
     /** Runs on the shard's thread. */
     void completeCall(KvCall call, Response response) {
         try {
+            call.sendTimes(writer);
             if (response instanceof Response.Written) {
                 writer.sendCall(call);
             } else {
@@ -156,6 +158,7 @@ final class RequestDispatcher {
     /** Like {@link #completeCall}, for a call that is its own response. */
     void sendCall(KvCall call) {
         try {
+            call.sendTimes(writer);
             writer.sendCall(call);
         } catch (RuntimeException e) {
             channel.pipeline().fireExceptionCaught(e);

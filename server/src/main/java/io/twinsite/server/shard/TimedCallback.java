@@ -33,6 +33,10 @@ public abstract class TimedCallback implements RequestCallback {
         };
     }
 
+    protected final long getReadNanos() {
+        return creationNanos;
+    }
+
     protected abstract void handleResponse(Response response);
 
     @Override

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.twinsite.bench.history.Operation;
-import io.twinsite.model.Key;
 import io.twinsite.model.Site;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +23,6 @@ final class ArrivalDetector {
     private final Warehouse warehouse;
     private final Worker worker;
     private final Site source;
-    private final int partitionCount;
     private final Map<Integer, Integer> markerIndexByPartition = new HashMap<>();
 
     /** For each partition with a marker in flight, the callbacks that wait for the next marker. */
@@ -34,16 +32,16 @@ final class ArrivalDetector {
         this.warehouse = warehouse;
         this.worker = worker;
         this.source = source;
-        this.partitionCount = worker.getClient(source).getClusterMap().leaderIndexes().length;
+        int partitionCount = worker.getClient(source).getClusterMap().leaderIndexes().length;
         for (int rank = 0; markerIndexByPartition.size() < partitionCount; rank++) {
             int keyIndex = worker.getKeys().getMarkerIndex(source, rank);
-            markerIndexByPartition.putIfAbsent(computePartition(keyIndex), keyIndex);
+            markerIndexByPartition.putIfAbsent(worker.computePartition(source, keyIndex), keyIndex);
         }
     }
 
     /** Runs {@code onArrival} once {@code write} has arrived, unless the load stops first. */
     void watchWrite(Operation write, Runnable onArrival) {
-        int partition = computePartition(write.keyIndex());
+        int partition = worker.computePartition(source, write.keyIndex());
         List<Runnable> callbacks = waitingCallbacks.get(partition);
         if (callbacks == null) {
             sendMarker(partition, List.of(onArrival));
@@ -83,9 +81,5 @@ final class ArrivalDetector {
             sendMarker(partition, nextCallbacks);
         }
         warehouse.endTask();
-    }
-
-    private int computePartition(int keyIndex) {
-        return Key.of(worker.getKeys().formatKey(keyIndex)).getPartition(partitionCount);
     }
 }

@@ -5,12 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.twinsite.bench.check.Violations;
 import io.twinsite.bench.report.LoadReport;
 import io.twinsite.bench.report.ServerUsage;
+import io.twinsite.model.Site;
 import io.twinsite.tools.Polling;
 import io.twinsite.tools.api.ApiClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ public final class Load {
     private final long startNanos = System.nanoTime() + START_DELAY_NANOS;
     private final LongAdder acknowledgedCount = new LongAdder();
     private final List<CompletableFuture<LoadReport>> workerReports = new ArrayList<>();
+    private final List<WorkerLoad> workerLoads = new CopyOnWriteArrayList<>();
     private volatile long endNanos = Long.MAX_VALUE;
 
     private Load(LoadShape shape, WorkerPool workers, @Nullable ServerMonitor monitor, Violations violations) {
@@ -48,8 +52,11 @@ public final class Load {
                 ? null
                 : new ServerMonitor(statusClient, shape.warmup.plusNanos(START_DELAY_NANOS));
         var load = new Load(shape, workers, monitor, violations);
-        load.workerReports.addAll(
-                workers.callWorkers(worker -> new WorkerLoad(load, worker, load.lockDeadlines).start()));
+        load.workerReports.addAll(workers.callWorkers(worker -> {
+            var workerLoad = new WorkerLoad(load, worker, load.lockDeadlines);
+            load.workerLoads.add(workerLoad);
+            return workerLoad.start();
+        }));
         return load;
     }
 
@@ -66,6 +73,11 @@ public final class Load {
     /** Blocks until {@code duration} has passed since the end of the warm-up. */
     public void waitUntilMeasured(Duration duration) {
         Polling.sleep(duration.minus(getMeasuredTime()));
+    }
+
+    /** Suspends P4's limit for {@code partitions} from {@code startNanos} until every node of {@code site} accepts connections. */
+    public void recordLostMajority(Site site, long startNanos, Set<Integer> partitions) {
+        workerLoads.forEach(workerLoad -> workerLoad.recordLostMajority(site, startNanos, partitions));
     }
 
     /** Stops sending, waits for the outstanding responses, and releases the locks. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.twinsite.bench.history.Operation;
 import io.twinsite.bench.history.Outcome;
 import io.twinsite.model.Site;
+import io.twinsite.tools.kv.ServerTimes;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -31,6 +32,7 @@ final class LockHolder {
     private final Worker worker;
     private final int keyIndex;
     private final Site site;
+    private final int partition;
     private final long durationNanos;
 
     private final LockTimeline timeline = new LockTimeline();
@@ -39,6 +41,10 @@ final class LockHolder {
     private boolean isLockRequested;
     private long lockRequestNanos;
     private long timerDueNanos;
+
+    /** The uncertainty of the time at which the last lock ended. */
+    private long releaseErrorNanos;
+
     private @Nullable Operation heldLock;
 
     LockHolder(Warehouse warehouse, Worker worker, int keyIndex) {
@@ -46,6 +52,7 @@ final class LockHolder {
         this.worker = worker;
         this.keyIndex = keyIndex;
         this.site = worker.getKeys().getHomeSite(keyIndex);
+        this.partition = worker.computePartition(site, keyIndex);
         this.durationNanos = warehouse.getLocking().duration().toNanos();
     }
 
@@ -62,13 +69,15 @@ final class LockHolder {
     }
 
     /** Takes the response to another client's write to this key, at either site. */
-    void observeWrite(Operation write) {
+    void observeWrite(Operation write, ServerTimes times) {
         if (write.site() == site && write.outcome() != Outcome.REFUSED) {
             // The write shares its connection with the lock requests, so they arrive in the order in which they were
             // sent.
-            long dueNanos = timeline.findDueTime(write.startNanos());
-            long delayNanos = warehouse.getDowntime(site).computeCountedDelay(dueNanos, write.endNanos() - dueNanos);
-            warehouse.recordDelay(write, delayNanos, delayNanos);
+            long dueNanos = Math.max(timeline.findDueTime(write.startNanos()), times.arrivalNanos());
+            long delayNanos = warehouse
+                    .getDowntime(site)
+                    .computeCountedDelay(partition, dueNanos, times.completionNanos() - dueNanos);
+            warehouse.recordDelay(write, delayNanos - times.errorNanos() - releaseErrorNanos, delayNanos);
         } else if (write.isSuccessful() && warehouse.getLocking().timesRemoteWrites()) {
             warehouse.watchArrival(write, () -> {
                 arrivedWrite = write;
@@ -84,16 +93,17 @@ final class LockHolder {
         } else {
             isLockRequested = true;
             lockRequestNanos = System.nanoTime();
-            worker.lockDocument(site, keyIndex, warehouse.getLocking().duration(), this::handleLockResponse);
+            worker.lockDocument(
+                    site, keyIndex, warehouse.getLocking().duration(), new TimedCallback(this::handleLockResponse));
         }
     }
 
-    private void handleLockResponse(Operation lock) {
+    private void handleLockResponse(Operation lock, ServerTimes times) {
         if (lock.isSuccessful()) {
-            timeline.confirmRelease(lock.endNanos());
+            timeline.confirmRelease(times.completionNanos());
         }
         if (lock.isSuccessful() || lock.outcome() == Outcome.INDETERMINATE) {
-            timeline.addLock(lock.startNanos(), lock.endNanos() + durationNanos);
+            timeline.addLock(lock.startNanos(), times.completionNanos() + durationNanos);
         }
         isLockRequested = false;
         probeWriteIfDue();
@@ -126,7 +136,9 @@ final class LockHolder {
     private void handleExpiry(Operation lock) {
         if (lock.equals(heldLock)) {
             heldLock = null;
-            finishLock(true, System.nanoTime());
+            // The timeline already ends the lock at its expiry.
+            probeWriteIfDue();
+            requestLock();
         }
     }
 
@@ -135,20 +147,20 @@ final class LockHolder {
             return;
         }
         heldLock = null;
-        long sentNanos = System.nanoTime();
         if (writesDocument) {
-            worker.replaceDocument(lock, write -> {
+            worker.replaceDocument(lock, new TimedCallback((write, times) -> {
                 warehouse.countWrite(write);
-                finishLock(write.isSuccessful(), sentNanos);
-            });
+                finishLock(write.isSuccessful(), times);
+            }));
         } else {
-            worker.unlockDocument(lock, isReleased -> finishLock(isReleased, sentNanos));
+            worker.unlockDocument(lock, this::finishLock);
         }
     }
 
-    private void finishLock(boolean isReleased, long releaseNanos) {
+    private void finishLock(boolean isReleased, ServerTimes times) {
         if (isReleased) {
-            timeline.confirmRelease(releaseNanos);
+            timeline.confirmRelease(times.arrivalNanos());
+            releaseErrorNanos = times.errorNanos();
         }
         probeWriteIfDue();
         requestLock();
@@ -172,8 +184,8 @@ final class LockHolder {
      */
     private void confirmIfApplied(Operation write, long dueNanos) {
         warehouse.beginTask();
-        worker.probeDocument(site, keyIndex, read -> {
-            long delayNanos = read.endNanos() - dueNanos;
+        worker.probeDocument(site, keyIndex, new TimedCallback((read, times) -> {
+            long delayNanos = times.completionNanos() - dueNanos;
             if (write.equals(arrivedWrite)
                     && read.vector().coversVersion(write.getVersion())
                     && delayNanos <= Locking.MAX_DELAY.toNanos()) {
@@ -181,7 +193,7 @@ final class LockHolder {
                 warehouse.recordDelay(write, 0, delayNanos);
             }
             warehouse.endTask();
-        });
+        }));
     }
 
     /** Writes are applied in order, so probing the newest one that has arrived covers the older ones. */
@@ -201,11 +213,12 @@ final class LockHolder {
         }
         arrivedWrite = null;
         warehouse.beginTask();
-        LongUnaryOperator countedDelay = elapsed -> warehouse.getDowntime(site).computeCountedDelay(dueNanos, elapsed);
+        LongUnaryOperator countedDelay =
+                elapsed -> warehouse.getDowntime(site).computeCountedDelay(partition, dueNanos, elapsed);
         Consumer<ReplicationProbe.Result> listener = result -> {
             warehouse.recordDelay(
                     write,
-                    countedDelay.applyAsLong(result.minElapsedNanos()),
+                    countedDelay.applyAsLong(result.minElapsedNanos()) - releaseErrorNanos,
                     result.isResolved() ? countedDelay.applyAsLong(result.elapsedNanos()) : result.elapsedNanos());
             warehouse.endTask();
         };

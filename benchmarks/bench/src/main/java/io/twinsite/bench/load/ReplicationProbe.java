@@ -3,13 +3,14 @@ package io.twinsite.bench.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.twinsite.bench.history.Operation;
+import io.twinsite.tools.kv.ServerTimes;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 
 /**
  * Reads a document at the other site until its vector covers an acknowledged write. The result is the time at which
- * that read returned, so it is never lower than the true delay.
+ * that read had its result, so it is never lower than the true delay.
  *
  * @param sinceNanos the time from which the delay is counted
  * @param countedNanos maps the elapsed nanoseconds to those that a limit applies to, which set the interval between reads
@@ -51,14 +52,17 @@ record ReplicationProbe(
             worker.probeDocument(
                     write.site().getPeer(),
                     write.keyIndex(),
-                    read -> handleRead(read, submitNanos, readCount, minElapsedNanos));
+                    new TimedCallback(
+                            (read, times) -> handleRead(read, times, submitNanos, readCount, minElapsedNanos)));
         });
     }
 
-    private void handleRead(Operation read, long submitNanos, int readCount, long oldMinElapsedNanos) {
-        long elapsedNanos = read.endNanos() - sinceNanos;
+    private void handleRead(
+            Operation read, ServerTimes times, long submitNanos, int readCount, long oldMinElapsedNanos) {
+        long elapsedNanos = times.completionNanos() - sinceNanos;
         boolean isResolved = read.vector().coversVersion(write.getVersion());
-        long minElapsedNanos = read.isSuccessful() && !isResolved ? read.startNanos() - sinceNanos : oldMinElapsedNanos;
+        long minElapsedNanos =
+                read.isSuccessful() && !isResolved ? times.arrivalNanos() - sinceNanos : oldMinElapsedNanos;
         if (isResolved || isTimedOut.test(elapsedNanos)) {
             listener.accept(new Result(isResolved, minElapsedNanos, elapsedNanos, readCount));
         } else {

@@ -11,7 +11,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 
 /** One worker's lock holders, and the writes that other clients send to their documents. */
 final class Warehouse {
@@ -70,11 +69,11 @@ final class Warehouse {
         }
         int holderIndex = random.nextInt(holders.size());
         beginTask();
-        Consumer<Operation> callback = write -> {
+        var callback = new TimedCallback((write, times) -> {
             countWrite(write);
-            holders.get(holderIndex).observeWrite(write);
+            holders.get(holderIndex).observeWrite(write, times);
             endTask();
-        };
+        });
         if (random.nextDouble() < DELETE_FRACTION) {
             worker.deleteDocument(site, keyIndexes[holderIndex], callback);
         } else {

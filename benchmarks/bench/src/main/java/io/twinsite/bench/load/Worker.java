@@ -25,6 +25,7 @@ import io.twinsite.tools.Share;
 import io.twinsite.tools.kv.KvClient;
 import io.twinsite.tools.kv.KvRequest;
 import io.twinsite.tools.kv.ResponseHandler;
+import io.twinsite.tools.kv.ServerTimes;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -32,7 +33,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One event loop's access to both sites. It records every operation in the history before the callback runs. */
 public final class Worker {
@@ -96,7 +99,7 @@ public final class Worker {
     }
 
     /** Like {@link #readDocument}, but the read of a locked key does not compete with the load for its connection's share. */
-    void probeDocument(Site site, int keyIndex, Consumer<Operation> callback) {
+    void probeDocument(Site site, int keyIndex, TimedCallback callback) {
         var call = new Call(OperationType.READ, site, keyIndex, callback);
         KvClient client = isLockedKey(keyIndex) ? probeClients.getOrDefault(site, getClient(site)) : getClient(site);
         call.sendRequest(client, KvRequest.ofGet(call.key));
@@ -131,13 +134,14 @@ public final class Worker {
     }
 
     /** Passes whether the release was acknowledged. It reveals no state, so it is not recorded. */
-    public void unlockDocument(Operation lock, Consumer<Boolean> callback) {
+    public void unlockDocument(Operation lock, BiConsumer<Boolean, ServerTimes> callback) {
         var request = KvRequest.ofUnlock(Key.of(keys.formatKey(lock.keyIndex())), lock.cas());
-        getClient(lock.site())
-                .submitRequest(
-                        request,
-                        DEFAULT_TIMEOUT,
-                        response -> callback.accept(response.partitionOrStatus() == KvStatus.SUCCESS));
+        getClient(lock.site()).submitRequest(request, DEFAULT_TIMEOUT, new TimedHandler() {
+            @Override
+            public void onResponse(KvFrame response) {
+                callback.accept(response.partitionOrStatus() == KvStatus.SUCCESS, getTimes(System.nanoTime()));
+            }
+        });
     }
 
     Share getShare() {
@@ -146,6 +150,11 @@ public final class Worker {
 
     KeySpace getKeys() {
         return keys;
+    }
+
+    int computePartition(Site site, int keyIndex) {
+        return Key.of(keys.formatKey(keyIndex))
+                .getPartition(getClient(site).getClusterMap().leaderIndexes().length);
     }
 
     EventLoop getEventLoop() {
@@ -178,13 +187,38 @@ public final class Worker {
         return keyIndex >= keys.getLockedIndex(0);
     }
 
-    private final class Call implements ResponseHandler {
+    /** Keeps the times of a request's last attempt. */
+    private abstract static class TimedHandler implements ResponseHandler {
+        long startNanos = System.nanoTime();
+        private @Nullable ServerTimes serverTimes;
+
+        @Override
+        public boolean requestsServerTimes() {
+            return true;
+        }
+
+        @Override
+        public void onAttempt() {
+            startNanos = System.nanoTime();
+            serverTimes = null;
+        }
+
+        @Override
+        public void onServerTimes(ServerTimes times) {
+            serverTimes = times;
+        }
+
+        ServerTimes getTimes(long endNanos) {
+            return serverTimes != null ? serverTimes : TimedCallback.createClientTimes(startNanos, endNanos);
+        }
+    }
+
+    private final class Call extends TimedHandler {
         private final OperationType type;
         private final Site site;
         private final int keyIndex;
         private final Key key;
         private final Consumer<Operation> callback;
-        private long startNanos = System.nanoTime();
         private long bodyId = Operation.NO_BODY;
         private Version expectedVersion = Version.NONE;
         private long expectedCas;
@@ -214,8 +248,9 @@ public final class Worker {
         }
 
         @Override
-        public void onAttempt() {
-            startNanos = System.nanoTime();
+        public boolean requestsServerTimes() {
+            // The lag is measured at the client, with reads that take the nodes' usual path.
+            return callback instanceof TimedCallback && isLockedKey(keyIndex);
         }
 
         @Override
@@ -236,7 +271,11 @@ public final class Worker {
                     bodyId,
                     expectedVersion);
             recorder.recordOperation(operation);
-            callback.accept(operation);
+            if (callback instanceof TimedCallback timed) {
+                timed.listener().accept(operation, getTimes(operation.endNanos()));
+            } else {
+                callback.accept(operation);
+            }
         }
 
         private Outcome classifyStatus(int status) {

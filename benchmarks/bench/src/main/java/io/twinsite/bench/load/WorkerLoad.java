@@ -6,6 +6,7 @@ import io.twinsite.bench.report.LoadReport;
 import io.twinsite.model.Site;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,12 @@ final class WorkerLoad {
         }
         runTick();
         return report;
+    }
+
+    void recordLostMajority(Site site, long startNanos, Set<Integer> partitions) {
+        if (warehouse != null) {
+            worker.getEventLoop().execute(() -> warehouse.getDowntime(site).recordLostMajority(startNanos, partitions));
+        }
     }
 
     private void runTick() {

@@ -47,7 +47,9 @@ final class LockQueueScenario implements Scenario {
         run.expectCondition(isQueueFull, "the writes were not all queued before the lock expired");
 
         long releaseNanos = System.nanoTime();
-        run.getWorkers().<Boolean>runAction((worker, result) -> worker.unlockDocument(lock, result));
+        run.getWorkers()
+                .<Boolean>runAction(
+                        (worker, result) -> worker.unlockDocument(lock, (isReleased, _) -> result.accept(isReleased)));
         responses.join();
         observer.waitForStatus(BenchSession.MAX_CONVERGENCE_TIME, status -> countDeferredWrites(status) == 0);
         run.expectAtMost(

@@ -14,7 +14,7 @@ class ReplicationProbeTest {
         downtime.recordSample(SECONDS.toNanos(1), 0, 3);
         downtime.recordSample(SECONDS.toNanos(52), 3, 3);
         var probe = new ReplicationProbe(
-                null, null, 0, elapsed -> downtime.computeCountedDelay(0, elapsed), _ -> false, _ -> {});
+                null, null, 0, elapsed -> downtime.computeCountedDelay(0, 0, elapsed), _ -> false, _ -> {});
 
         assertThat(probe.computeIntervalNanos(SECONDS.toNanos(56), 0)).isEqualTo(SECONDS.toNanos(4) / 8);
         assertThat(probe.computeIntervalNanos(SECONDS.toNanos(56), SECONDS.toNanos(10)))

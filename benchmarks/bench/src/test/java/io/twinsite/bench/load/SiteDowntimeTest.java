@@ -3,11 +3,14 @@ package io.twinsite.bench.load;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SiteDowntimeTest {
+    private static final int PARTITION = 7;
+
     private final SiteDowntime downtime = new SiteDowntime();
 
     /** The site is down from second 100 to second 130. */
@@ -36,8 +39,23 @@ class SiteDowntimeTest {
         assertThat(computeCountedSeconds(95, 60)).isEqualTo(60);
     }
 
+    @Test
+    void exemptsOnlyPartitionsWithoutMajorityUntilLastNodeReturns() {
+        downtime.recordSample(SECONDS.toNanos(101), 1, 3);
+        downtime.recordSample(SECONDS.toNanos(102), 2, 3);
+        downtime.recordLostMajority(SECONDS.toNanos(100), Set.of(PARTITION));
+        downtime.recordSample(SECONDS.toNanos(110), 2, 3);
+        downtime.recordSample(SECONDS.toNanos(130), 3, 3);
+        downtime.recordSample(SECONDS.toNanos(135), 3, 3);
+
+        assertThat(computeCountedSeconds(105, 36)).isEqualTo(11);
+        assertThat(computeCountedSeconds(85, 50)).isEqualTo(50);
+        assertThat(downtime.computeCountedDelay(PARTITION + 1, SECONDS.toNanos(105), SECONDS.toNanos(36)))
+                .isEqualTo(SECONDS.toNanos(36));
+    }
+
     private long computeCountedSeconds(long dueSeconds, long delaySeconds) {
-        return downtime.computeCountedDelay(SECONDS.toNanos(dueSeconds), SECONDS.toNanos(delaySeconds))
+        return downtime.computeCountedDelay(PARTITION, SECONDS.toNanos(dueSeconds), SECONDS.toNanos(delaySeconds))
                 / SECONDS.toNanos(1);
     }
 }
