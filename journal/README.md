@@ -85,6 +85,8 @@ To learn the design, start with [version metadata](version-metadata.md), [consen
 - [Large bodies and small writes](large-bodies.md)
 - [One scheduler and one admission controller](scheduler.md)
 - [Overload with retrying clients](overload.md)
+- [The other site's share of the engine](inbound-share.md)
+- [Evidence for a lock's deadline](lock-deadline-evidence.md)
 - [One owner for memory](resource-model.md)
 - [Choosing a collector](garbage-collection.md)
 - [When the optimizing compiler runs](compile-thresholds.md)

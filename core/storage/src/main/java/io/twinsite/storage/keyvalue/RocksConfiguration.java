@@ -47,6 +47,9 @@ public final class RocksConfiguration implements AutoCloseable {
      */
     private static final int CONFLICT_MEMTABLE_COUNT = 6;
 
+    /** Their flushes wait likewise. An outage beside a slow disk keeps all of them full, so there are fewer. */
+    private static final int MUTATION_MEMTABLE_COUNT = 3;
+
     private static final long MIN_BLOB_BYTES = 128L << 10;
     private static final long MIN_MUTATION_BLOB_BYTES = 2L << 10;
     private static final long MAX_LOG_BYTES = 128L << 20;
@@ -96,6 +99,7 @@ public final class RocksConfiguration implements AutoCloseable {
         // A backlog is deleted in the order of its writing, so its blob files become garbage as a whole. Compactions
         // move only its keys, and leave the disk to the write-ahead log. SpaceReclaimer handles the exceptions.
         separateLargeValues(addTieredFamily("mutations", KeySpace.MUTATIONS))
+                .setMaxWriteBufferNumber(MUTATION_MEMTABLE_COUNT)
                 .setMinBlobSize(MIN_MUTATION_BLOB_BYTES)
                 .setEnableBlobGarbageCollection(false);
         // A flush writes the new records of all partitions to one blob file, so a purge by time frees whole files.
