@@ -21,7 +21,7 @@ record LockDeadlineCheck(Violations violations) {
                         : ViolationKind.UNCONFIRMED_DEFERRED_WRITE,
                 () -> "min_delay_ms=%d, max_delay_ms=%d, limit_ms=%d, %s"
                         .formatted(
-                                NANOSECONDS.toMillis(minDelayNanos),
+                                NANOSECONDS.toMillis(Math.max(0, minDelayNanos)),
                                 NANOSECONDS.toMillis(maxDelayNanos),
                                 Locking.MAX_DELAY.toMillis(),
                                 writeDescription.get()));
