@@ -30,7 +30,8 @@ final class FramingItems {
             byte item = framing[offset];
             if (!((mayPreserve && item == PRESERVE_EXPIRY)
                             || (mayFence && item == KvFrame.FENCE_ITEM)
-                            || item == KvFrame.TIMING_ITEM || isDurability(item))
+                            || item == KvFrame.TIMING_ITEM
+                            || isDurability(item))
                     || offset + getItemBytes(item) > framing.length) {
                 throw new RefusedException(
                         KvStatus.NOT_SUPPORTED,
@@ -45,7 +46,9 @@ final class FramingItems {
     /** {@code framing} must have passed {@link #parsePreservesExpiry}. */
     static long findFence(byte[] framing) {
         int offset = findItemOffset(framing, KvFrame.FENCE_ITEM);
-        return offset < 0 ? Request.RenewFence.NO_FENCE : ByteBuffer.wrap(framing).getLong(offset + 1);
+        return offset < 0
+                ? Request.RenewFence.NO_FENCE
+                : ByteBuffer.wrap(framing).getLong(offset + 1);
     }
 
     static boolean hasTimingItem(byte[] framing) {

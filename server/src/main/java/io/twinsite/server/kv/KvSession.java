@@ -37,7 +37,7 @@ final class KvSession {
             KvFeature.KNOWN_REVISION,
             KvFeature.REVISION_PUSH,
             KvFeature.VERSION_VECTORS,
- KvFeature.SERVER_TIMES);
+            KvFeature.SERVER_TIMES);
 
     private final Authenticator authenticator;
     private final boolean tls;
