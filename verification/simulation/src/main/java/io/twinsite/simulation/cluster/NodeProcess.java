@@ -102,8 +102,14 @@ public final class NodeProcess {
         try {
             int siteSlowdownFactor = cluster.getCpuSlowdownFactor();
             while (shards.size() < shardCount) {
-                threads.add(
-                        new ShardThread(scheduler, clock, this::runStep, () -> siteSlowdownFactor * cpuSlowdownFactor));
+                threads.add(new ShardThread(
+                        scheduler,
+                        clock,
+                        this::runStep,
+                        () -> siteSlowdownFactor * cpuSlowdownFactor,
+                        TimeUnit.MILLISECONDS.toNanos(
+                                        cluster.getSettings().raft().electionTimeoutMillis())
+                                / 2));
                 shards.add(openShard(shards.size(), threads.getLast()));
                 threads.getLast().setShardScheduler(shards.getLast().getScheduler());
             }
@@ -204,6 +210,11 @@ public final class NodeProcess {
             scheduleFlush(shard);
             runObserved(shard, input);
         });
+    }
+
+    /** Returns whether, after {@code sinceNanos}, a shard was busy with a frame whose bytes take half an election timeout. */
+    public boolean wasPausedByFrameSince(long sinceNanos) {
+        return threads.stream().anyMatch(thread -> thread.getPauseEndNanos() > sinceNanos);
     }
 
     /** Calls {@link #deliverInput} when the shard's thread has finished its earlier work. */

@@ -22,11 +22,13 @@ final class ShardThread implements NodeClock {
     private final NodeClock processClock;
     private final Executor process;
     private final IntSupplier slowdownFactor;
+    private final long minPauseNanos;
     private final ArrayDeque<Step> waitingSteps = new ArrayDeque<>();
     private @Nullable ShardScheduler shardScheduler;
     private long busyUntilNanos;
     private long chargedItemNanos;
     private long turnNanos;
+    private long pauseEndNanos = Long.MIN_VALUE;
     private boolean isBusy;
 
     /** The time of the steps with new work that have run since the other steps last went first. */
@@ -35,8 +37,17 @@ final class ShardThread implements NodeClock {
     /** A step has new work if it comes from a client or from the other site. */
     private record Step(Runnable action, boolean hasNewWork) {}
 
-    /** Work costs {@code slowdownFactor} times what it does on a server; 0 makes it free. */
-    ShardThread(Scheduler scheduler, NodeClock processClock, Executor process, IntSupplier slowdownFactor) {
+    /**
+     * Work costs {@code slowdownFactor} times what it does on a server; 0 makes it free. A frame whose bytes alone take
+     * {@code minPauseNanos} counts as a pause.
+     */
+    ShardThread(
+            Scheduler scheduler,
+            NodeClock processClock,
+            Executor process,
+            IntSupplier slowdownFactor,
+            long minPauseNanos) {
+        this.minPauseNanos = minPauseNanos;
         this.scheduler = scheduler;
         this.processClock = processClock;
         this.process = process;
@@ -54,7 +65,11 @@ final class ShardThread implements NodeClock {
         }
         waitingSteps.add(new Step(
                 () -> {
-                    chargeTime(NANOS_PER_STEP + frameBytes * NANOS_PER_FRAME_BYTE);
+                    long frameNanos = frameBytes * NANOS_PER_FRAME_BYTE;
+                    chargeTime(NANOS_PER_STEP + frameNanos);
+                    if (frameNanos * slowdownFactor.getAsInt() >= minPauseNanos) {
+                        pauseEndNanos = busyUntilNanos;
+                    }
                     step.run();
                 },
                 hasNewWork));
@@ -62,6 +77,10 @@ final class ShardThread implements NodeClock {
             isBusy = true;
             process.execute(this::runNextStep);
         }
+    }
+
+    long getPauseEndNanos() {
+        return pauseEndNanos;
     }
 
     void endTurn() {
