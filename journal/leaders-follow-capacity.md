@@ -81,7 +81,7 @@ The options ran in the simulator, on 6 nodes with 60 partitions for 120 s; one s
 
 The transfers without shedding are those of an unhealthy node. Two counts were lost to an election's jump in the term. Equal nodes without noise moved nothing before or after.
 **Noise still moves leaderships,** about half as many, and costs a closed loop 1 to 3% against never shedding. A shard that has not been overloaded still takes load at any utilization,
-because batches may fill a fast machine's time.
+because batches may fill a fast machine's time. One that leads nothing takes a return too; that exception came after these runs. The new rules have not run on separate machines.
 
 ### The returning rack
 

@@ -20,6 +20,7 @@ class LoadPolicyTest {
     private static final int HALF_BUSY_TURN_MILLIS = 5;
 
     private long nowMillis;
+    private int operationsPerTick = 1;
     private final ShardScheduler scheduler = new ShardScheduler(() -> MILLISECONDS.toNanos(nowMillis));
     private final LatencyHistogram admissionDelays = new LatencyHistogram();
     private final LoadMeter meter = new LoadMeter(scheduler, () -> admissionDelays, 0);
@@ -111,6 +112,16 @@ class LoadPolicyTest {
     }
 
     @Test
+    void takesReturnWhileBusyOnlyAsFollower() {
+        runBusyTicks(6, LATE_TICK_MILLIS);
+
+        operationsPerTick = 0;
+        runBusyTicks(500, PUNCTUAL_TICK_MILLIS);
+
+        assertThat(policy.getLoad().acceptsReturns()).isTrue();
+    }
+
+    @Test
     void declinesReturnsOnlyDuringFirstCatchUp() {
         for (int second = 0; second < 60; second++) {
             policy.recordCatchUp(nowMillis);
@@ -146,7 +157,7 @@ class LoadPolicyTest {
         for (int tick = 0; tick < tickCount; tick++) {
             nowMillis += intervalMillis;
             scheduler.recordTurn(MILLISECONDS.toNanos(turnMillis));
-            scheduler.getQueue(WorkClass.CLIENT).consumeItems(1);
+            scheduler.getQueue(WorkClass.CLIENT).consumeItems(operationsPerTick);
             if (meter.recordTick(MILLISECONDS.toNanos(nowMillis))) {
                 policy.recordSample(nowMillis, 1, true);
             }

@@ -165,7 +165,9 @@ public final class LoadPolicy {
     private void updateHeadroom(long nowMillis) {
         boolean isBusy = meter.computeMeanBusyFraction() >= NO_HEADROOM_BUSY_FRACTION;
         canRelieve = !isBusy || nowMillis - lastOverloadMillis >= RELIEF_MEMORY_MILLIS;
-        if (isBusy && nowMillis - lastOverloadMillis < RETURN_MEMORY_MILLIS) {
+        // A shard that leads nothing takes one leadership, which shows whether it has recovered.
+        boolean isLeading = meter.computePeak().operationsPerSecond() > 0;
+        if (isBusy && isLeading && nowMillis - lastOverloadMillis < RETURN_MEMORY_MILLIS) {
             busyHoldEndMillis = nowMillis + RETURN_HEADROOM_MILLIS;
         }
     }
