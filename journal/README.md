@@ -132,6 +132,7 @@ To learn the design, start with [version metadata](version-metadata.md), [consen
 - [Past verification runs](verification-runs.md)
 - [Measurements of the 0.1 releases on separate machines](scaling-0.1.md)
 - [Measurements of the 0.1 releases on one machine](performance-0.1.md)
+- [Measurements from 0.2.0 to the development builds of 0.4.0](performance-0.2-to-0.4.md)
 - [The baseline](baseline.md)
 
 ## Bugs

@@ -81,7 +81,7 @@ Three alternating runs on the idle machine, after a saturated step. 2eb7f80e als
 The medians' ratio is 0.58, within the service level, and **the goal of half is missed**. A longer period does not fit into the 10 ms. Always pacing gave 0.25 packets, and
 the probe's own slot explains only 0.28, so a few percent of the time may be unpaced by mistake.
 
-32 synchronous clients per site are [as fast as with 0.3.0](../docs/performance.md#clients-that-wait-for-each-response). 256 that lock or edit paths got 15% fewer operations for the same
+32 synchronous clients per site are [as fast as with 0.3.0](performance-0.2-to-0.4.md#clients-that-wait-for-each-response). 256 that lock or edit paths got 15% fewer operations for the same
 CPU time each. That build compiled later. Without that, at a load average of 115 and in three alternating runs, a lock with its write took 123 / 139 / 136 µs against 219 / 154 / 168,
 and a path edit 92 / 91 / 94 against 107 / 100 / 132. The rates overlapped, but varied too much to exclude a loss of 15%.
 

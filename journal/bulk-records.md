@@ -6,7 +6,7 @@ In 0.3.0, `backup create`, `backup restore`, `export` and `load` each needed 15 
 documents, and `verify` took 4.6 minutes per 17 million cold ones. The profiles below are of `benchmarks/bulk-costs.sh` with
 1 KB documents, 2 x 3 nodes and 64 partitions, on a machine with a load average of 60 to 100. They are in µs per document, one run
 each of 0.6 to 2 million documents. The JIT compilers' part falls with that number, so trust the shares more than the sums. The effects in the tables compare such runs, and overstate the gains.
-[The comparison with 0.3.0 at equal sizes](../docs/performance.md#bulk-operations) **missed every goal**: 5 times for `verify` and
+[The comparison with 0.3.0 at equal sizes](performance-0.2-to-0.4.md#bulk-operations) **missed every goal**: 5 times for `verify` and
 `backup create`, and 3 times for the others. It found no gain for `load` and restores. 0.3.0 reads no key before it writes it.
 
 | Job, before | Where the time went |

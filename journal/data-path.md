@@ -135,7 +135,7 @@ took more time than its prefetched loads.
 
 Two comparisons with 0.3.0 followed, each of three alternating runs on an idle machine. At saturation, 2eb7f80e took 109 / 78 / 68 µs beside 143 / 162 / 158, or 0.49,
 and used only 7.5 to 11 of its 12 CPUs. Two of those runs of 0.3.0 had deferred writes whose deadline could not be confirmed. On another host, d730d4f7 took
-[0.59](../docs/performance.md#uniform-profile), and used all 12. The target of a third is missed in both, and the scaled estimate above was too low. At 40,000 writes/s they took 0.58 and 0.56.
+[0.59](performance-0.2-to-0.4.md#uniform-profile), and used all 12. The target of a third is missed in both, and the scaled estimate above was too low. At 40,000 writes/s they took 0.58 and 0.56.
 
 ## Step 5
 
