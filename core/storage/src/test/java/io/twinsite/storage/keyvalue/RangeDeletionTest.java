@@ -51,15 +51,11 @@ class RangeDeletionTest {
                 .setTargetFileSizeBase(4 * PARTITION_BYTES);
         try (var store = createFilledStore(configuration)) {
             // The flushed table becomes many when it is first rewritten.
-            deletePartitions(store, IntStream.of(7));
-            waitForScheduledCompactions(store);
+            deleteAndReclaimPartition(store, 7);
             List<Path> tables = listTables();
-            long tableBytes = sumTableBytes();
 
-            deletePartitions(store, IntStream.of(40));
-            waitForScheduledCompactions(store);
+            deleteAndReclaimPartition(store, 40);
 
-            assertThat(sumTableBytes()).isLessThan(tableBytes - PARTITION_BYTES / 2);
             assertThat(listTables()).filteredOn(tables::contains).hasSizeGreaterThan(tables.size() / 2);
         }
     }
@@ -85,7 +81,16 @@ class RangeDeletionTest {
                         space -> store.commitBatch(batch -> batch.deleteRange(space.getStartKey(), space.getEndKey())));
     }
 
-    /** Compactions run in the order of their scheduling, and that of the backlog writes a blob file. */
+    private void deleteAndReclaimPartition(RocksStore store, int partition) {
+        long maxTableBytes = sumTableBytes() - PARTITION_BYTES / 2;
+        deletePartitions(store, IntStream.of(partition));
+        // A compaction's delay follows the previous one's duration, so later ones can start first.
+        RocksFiles.waitUntil(() -> sumTableBytes() < maxTableBytes);
+        waitForScheduledCompactions(store);
+        assertThat(sumTableBytes()).isLessThan(maxTableBytes);
+    }
+
+    /** Compactions run one at a time, and that of the backlog writes a blob file. */
     private void waitForScheduledCompactions(RocksStore store) {
         for (int round = 0; round < 2; round++) {
             int blobFileCount = RocksFiles.listFiles(directory, ".*\\.blob").size();
