@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends a leader's new entries and read probes. One follower completes a quorum of three, so a busy shard sends them at
  * once only to the faster, <em>prompt</em> follower. The <em>spare</em> follower gets the entries with the shard's
- * spare work, or as soon as the round is late. This decides only when messages are sent, never what they prove.
+ * spare work, as soon as the round is late, or at once if the round is latency-bound. This decides only when messages are sent, never what they prove.
  */
 final class RoundSender {
     private final Replica replica;
@@ -43,7 +43,8 @@ final class RoundSender {
         FollowerProgress prompt = needsAllFollowers ? null : selectPromptFollower();
         var probe = includesReads ? new ReadProbe(reads.startRound()) : null;
         for (FollowerProgress voter : followers.getVoters()) {
-            if (prompt == null || voter == prompt) {
+            // A latency-bound round keeps its deadline, by which the schedule detects overlapping requests.
+            if (prompt == null || voter == prompt || shard.rounds.isLatencyBound()) {
                 sendPromptly(voter, probe);
             } else if (hasNewEntries()) {
                 voter.deferEntries();

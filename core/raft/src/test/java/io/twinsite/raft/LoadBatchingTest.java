@@ -138,6 +138,27 @@ class LoadBatchingTest {
         assertThat(countLatenciesAbove(MAX_WRITE_MILLIS + PERIOD_MILLIS)).isBetween(1L, REQUEST_COUNT / 100L);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void commitsWithFasterFollowerOfEachRoundForClientsThatWaitForResponses(int clientCount) {
+        leader.allowsPacing = true;
+        for (int client = 0; client < clientCount; client++) {
+            int groupId = client * 3;
+            leader.scheduleTurn(client, () -> startClosedLoop(groupId));
+        }
+        cluster.loop.advanceTime(5_000);
+        latenciesMillis.clear();
+
+        for (int pauseCount = 0; pauseCount < 50; pauseCount++) {
+            cluster.getNode(2 + pauseCount % 2).pauseProcess(10);
+            cluster.loop.advanceTime(20);
+        }
+
+        // Only the probe's paced slots are slower, and each has six periods.
+        assertThat(latenciesMillis).hasSizeGreaterThan(clientCount * 300);
+        assertThat(countLatenciesAbove(MAX_WRITE_MILLIS)).isLessThanOrEqualTo(clientCount * 12L);
+    }
+
     @Test
     void avoidsFollowerThatStallsRepeatedly() {
         runLoad(this::startWrite);
@@ -252,6 +273,14 @@ class LoadBatchingTest {
     private void startPacedWrite(int groupId) {
         Runnable latencyRecorder = createLatencyRecorder();
         leader.runInRound(() -> leader.stateMachines.get(groupId).proposeValue(latencyRecorder));
+    }
+
+    private void startClosedLoop(int groupId) {
+        Runnable latencyRecorder = createLatencyRecorder();
+        leader.runInRound(() -> leader.stateMachines.get(groupId).proposeValue(() -> {
+            latencyRecorder.run();
+            leader.scheduleTurn(0, () -> startClosedLoop(groupId));
+        }));
     }
 
     private void startRead(int groupId) {

@@ -50,7 +50,12 @@ final class PacingProbe {
     }
 
     boolean allowsPacing() {
-        return slot == PACED_SLOT || (slot != UNPACED_SLOT && averageScore <= MAX_PACED_SCORE);
+        return slot == PACED_SLOT || (slot != UNPACED_SLOT && !isClosedLoop());
+    }
+
+    /** Returns whether pacing lowers the request rate, which is assumed of a new load. */
+    boolean isClosedLoop() {
+        return averageScore > MAX_PACED_SCORE;
     }
 
     /** Forgets the previous load. Call it while the shard is idle. */

@@ -46,10 +46,14 @@ public final class RoundSchedule {
     /** Pacing ends this long after requests last overlapped, so a client with one request at a time is never paced. */
     private static final long OVERLAP_EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** With longer turns, the thread limits the throughput. */
+    private static final long MAX_LATENCY_BOUND_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private final LongSupplier monotonicClock;
     private final RoundPeriods periods = new RoundPeriods();
     private final PacingProbe probe = new PacingProbe();
     private volatile boolean isPaced;
+    private boolean isLatencyBound;
     private boolean hasWallClock;
     private long turnNanos;
     private long nextRoundNanos = Long.MIN_VALUE;
@@ -109,6 +113,14 @@ public final class RoundSchedule {
     /** Thread-safe. */
     public boolean isPaced() {
         return isPaced;
+    }
+
+    /**
+     * Returns whether this turn has requests of clients that wait for each response, and the shard has time to spare.
+     * Their throughput then depends on the round's latency and not on its cost. Valid like {@link #isRoundDue}.
+     */
+    public boolean isLatencyBound() {
+        return isLatencyBound && waitingRequestCount > 0;
     }
 
     /** Returns whether this turn is a round. Valid from {@link ShardScheduler#runTasks} to {@link #endTurn}. */
@@ -179,6 +191,10 @@ public final class RoundSchedule {
                 && turnNanos < overlapExpiryNanos
                 // Longer turns are large batches already.
                 && averageTurnNanos < PERIOD_NANOS / 2;
+        isLatencyBound = hasWallClock
+                && !isPaced
+                && (probe.isClosedLoop() || turnNanos >= overlapExpiryNanos)
+                && averageTurnNanos < MAX_LATENCY_BOUND_TURN_NANOS;
         if (!isPaced) {
             nextRoundNanos = turnNanos;
         } else if (!isRoundAwaited && periods.getPhaseNanos(turnNanos) > ROUND_WINDOW_NANOS + averageTurnNanos) {

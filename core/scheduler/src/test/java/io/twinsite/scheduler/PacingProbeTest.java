@@ -28,9 +28,10 @@ class PacingProbeTest {
     private long openLoadEndNanos = Long.MAX_VALUE;
     private long responseCount;
     private long pacedRequestCount;
+    private long latencyBoundRequestCount;
 
     @ParameterizedTest
-    @CsvSource({"6, 2, 0", "6, 8, 0", "6, 32, 0", "6, 128, 0", "96, 64, 0", "96, 512, 0", "6, 256, 5"})
+    @CsvSource({"6, 1, 0", "6, 2, 0", "6, 8, 0", "6, 32, 0", "6, 128, 0", "96, 64, 0", "96, 512, 0", "6, 256, 5"})
     void keepsThroughputOfClosedLoop(int shardCount, int clientCount, int thinkMillis) {
         startShards(shardCount);
         long thinkNanos = TimeUnit.MILLISECONDS.toNanos(thinkMillis);
@@ -40,6 +41,7 @@ class PacingProbeTest {
 
         double unpacedCount = 10.0 * SECOND_NANOS * clientCount / (COMMIT_NANOS + thinkNanos);
         assertThat((double) responseCount / unpacedCount).isGreaterThan(0.96);
+        assertThat((double) latencyBoundRequestCount / responseCount).isGreaterThan(0.9);
     }
 
     @ParameterizedTest
@@ -52,6 +54,7 @@ class PacingProbeTest {
         runFor(10);
 
         assertThat((double) pacedRequestCount / responseCount).isBetween(0.9, 0.98);
+        assertThat((double) latencyBoundRequestCount / responseCount).isLessThan(0.07);
     }
 
     @Test
@@ -102,6 +105,7 @@ class PacingProbeTest {
     private void runFor(int seconds) {
         responseCount = 0;
         pacedRequestCount = 0;
+        latencyBoundRequestCount = 0;
         long endNanos = nowNanos + seconds * SECOND_NANOS;
         while (nowNanos < endNanos) {
             Event event = events.remove();
@@ -134,6 +138,7 @@ class PacingProbeTest {
         private void runTurn() {
             scheduler.runTasks();
             if (rounds.isRoundDue()) {
+                latencyBoundRequestCount += rounds.isLatencyBound() ? waitingRequests.size() : 0;
                 waitingRequests.forEach(this::startCommit);
                 waitingRequests.clear();
             }

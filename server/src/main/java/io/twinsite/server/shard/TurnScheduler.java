@@ -18,6 +18,7 @@ final class TurnScheduler {
 
     private final ShardEventLoop eventLoop;
     private final Runnable turn;
+    private final Runnable queuedTurn = this::runOrRequeueTurn;
     private int queuedTurnCount;
     private long lastPollCount;
     private @Nullable Future<?> timer;
@@ -29,16 +30,25 @@ final class TurnScheduler {
         this.turn = turn;
     }
 
-    /** Runs a turn after the waiting tasks, and also after a poll if one is due. */
+    /** Runs a turn after the tasks that the present inputs cause, and also after a poll if one is due. */
     void scheduleTurn() {
         if (lastPollCount != eventLoop.getPollCount()) {
             lastPollCount = eventLoop.getPollCount();
             queuedTurnCount = 0;
         }
         if (queuedTurnCount++ < MAX_QUEUED_TURNS_PER_POLL) {
-            eventLoop.execute(turn);
+            eventLoop.execute(queuedTurn);
         } else {
             scheduleTurnAfterPoll();
+        }
+    }
+
+    // The first input of a poll queued this. Responses and request batches of that poll are behind it, and go first.
+    private void runOrRequeueTurn() {
+        if (eventLoop.pendingTasks() > 0) {
+            eventLoop.execute(turn);
+        } else {
+            turn.run();
         }
     }
 

@@ -35,6 +35,18 @@ class TurnSchedulerTest {
     }
 
     @Test
+    void runsTurnAfterTaskThatItsInputQueuesLater() {
+        var turnCountAtTask = new CompletableFuture<Integer>();
+
+        eventLoop.execute(() -> {
+            scheduler.scheduleTurn();
+            eventLoop.execute(() -> turnCountAtTask.complete(turnCount));
+        });
+
+        assertThat(turnCountAtTask.join()).isZero();
+    }
+
+    @Test
     void runsOnlyLatestTimer() {
         var firedTimers = new ArrayList<String>();
         var result = new CompletableFuture<List<String>>();
