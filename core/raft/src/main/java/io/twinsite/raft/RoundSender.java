@@ -52,8 +52,11 @@ final class RoundSender {
         }
         sentIndex = replica.log.getLastIndex();
         lastRoundNanos = shard.getFlushNanos();
-        if (prompt != null && awaitedFollower == null) {
-            awaitRound(prompt);
+        if (prompt != null) {
+            shard.rounds.recordFollowerLatency(prompt.peer.latency.getAverageNanos());
+            if (awaitedFollower == null) {
+                awaitRound(prompt);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.twinsite.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinsite.raft.GroupStatus.FollowerStatus;
+import io.twinsite.scheduler.RoundSchedule;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.function.IntConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -157,6 +159,24 @@ class LoadBatchingTest {
         // Only the probe's paced slots are slower, and each has six periods.
         assertThat(latenciesMillis).hasSizeGreaterThan(clientCount * 300);
         assertThat(countLatenciesAbove(MAX_WRITE_MILLIS)).isLessThanOrEqualTo(clientCount * 12L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 20, false", "20, 20, true"})
+    void spacesSyncsOnlyIfBothFollowersAreSlow(int firstSyncMillis, int secondSyncMillis, boolean isSpaced) {
+        leader.allowsPacing = true;
+        cluster.getNode(2).setSyncMillis(firstSyncMillis);
+        cluster.getNode(3).setSyncMillis(secondSyncMillis);
+
+        long maxDelayNanos = 0;
+        scheduleLoad(this::startPacedWrite, 6 * REQUEST_COUNT);
+        cluster.loop.advanceTime(5 * REQUEST_COUNT);
+        for (int millis = 0; millis < REQUEST_COUNT; millis++) {
+            cluster.loop.advanceTime(1);
+            maxDelayNanos = Math.max(maxDelayNanos, leader.getRounds().getSyncDelayNanos(0));
+        }
+
+        assertThat(maxDelayNanos > RoundSchedule.PERIOD_NANOS / 2).isEqualTo(isSpaced);
     }
 
     @Test

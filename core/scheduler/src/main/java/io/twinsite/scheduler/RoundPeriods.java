@@ -21,7 +21,11 @@ final class RoundPeriods {
     /** A smaller change of the offset is the time between the readings of the two clocks. */
     private static final long MIN_CLOCK_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
 
+    /** The weight of a round in the average latency is the inverse of this. */
+    private static final int SMOOTHING_ROUND_COUNT = 64;
+
     private volatile long wallOffsetNanos;
+    private volatile long followerLatencyNanos;
     private volatile long syncPhaseNanos = MIN_SYNC_PHASE_NANOS;
 
     void setWallOffset(long offsetNanos) {
@@ -57,7 +61,17 @@ final class RoundPeriods {
         }
     }
 
-    long getSyncDelayNanos(long nowNanos) {
-        return Math.max(0, syncPhaseNanos - getPhaseNanos(nowNanos));
+    void recordFollowerLatency(long latencyNanos) {
+        long averageNanos = followerLatencyNanos;
+        followerLatencyNanos = averageNanos + (latencyNanos - averageNanos) / SMOOTHING_ROUND_COUNT;
+    }
+
+    /**
+     * Where a commit takes longer than a period, rounds arrive at any phase. Syncs are then spaced by half the excess, up
+     * to one period, which adds at most a sixth to the average commit.
+     */
+    long getSyncDelayNanos(long nowNanos, long elapsedNanos) {
+        long intervalNanos = Math.clamp((followerLatencyNanos - PERIOD_NANOS) / 2, 0, PERIOD_NANOS);
+        return Math.max(0, Math.max(syncPhaseNanos - getPhaseNanos(nowNanos), intervalNanos - elapsedNanos));
     }
 }

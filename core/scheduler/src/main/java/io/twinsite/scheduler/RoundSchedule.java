@@ -99,6 +99,13 @@ public final class RoundSchedule {
         }
     }
 
+    /** Notes the average time in which the prompt follower of a round acknowledges. */
+    public void recordFollowerLatency(long latencyNanos) {
+        if (isPaced) {
+            periods.recordFollowerLatency(latencyNanos);
+        }
+    }
+
     /** Aligns the periods with those of the site's other shards. A shard is not paced before the first call. */
     public void recordWallClock(long wallNanos) {
         periods.setWallOffset(wallNanos - monotonicClock.getAsLong());
@@ -149,9 +156,9 @@ public final class RoundSchedule {
         return isPaced && averageRequestsPerTick >= POLLING_REQUESTS_PER_TICK ? POLL_INTERVAL_NANOS : 0;
     }
 
-    /** Returns how long a sync should wait from now for the entries of this period's rounds. Thread-safe. */
-    public long getSyncDelayNanos() {
-        return isPaced ? periods.getSyncDelayNanos(monotonicClock.getAsLong()) : 0;
+    /** Returns how long a sync should wait for more entries, {@code elapsedNanos} after the previous one began. Thread-safe. */
+    public long getSyncDelayNanos(long elapsedNanos) {
+        return isPaced ? periods.getSyncDelayNanos(monotonicClock.getAsLong(), elapsedNanos) : 0;
     }
 
     /** Returns the monotonic time at which waiting work needs a turn, or {@link #NEVER}. */

@@ -151,7 +151,7 @@ class PacingProbeTest {
 
         private void startCommit(Runnable onResponse) {
             committingCount++;
-            scheduleAfter(COMMIT_NANOS + rounds.getSyncDelayNanos(), () -> {
+            scheduleAfter(COMMIT_NANOS + rounds.getSyncDelayNanos(RoundSchedule.PERIOD_NANOS), () -> {
                 committingCount--;
                 runTurn();
                 responseCount++;

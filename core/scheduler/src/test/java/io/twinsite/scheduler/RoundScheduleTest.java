@@ -61,10 +61,10 @@ class RoundScheduleTest {
         runUntilPaced();
 
         nowNanos += PERIOD_NANOS - getPhaseNanos();
-        assertThat(rounds.getSyncDelayNanos()).isEqualTo(400_000);
+        assertThat(rounds.getSyncDelayNanos(0)).isEqualTo(400_000);
         nowNanos += 400_000;
 
-        assertThat(rounds.getSyncDelayNanos()).isZero();
+        assertThat(rounds.getSyncDelayNanos(0)).isZero();
     }
 
     @ParameterizedTest
@@ -78,7 +78,22 @@ class RoundScheduleTest {
         }
 
         nowNanos += PERIOD_NANOS - getPhaseNanos();
-        assertThat(rounds.getSyncDelayNanos()).isCloseTo(expectedDelayMicros * 1_000L, within(20_000L));
+        assertThat(rounds.getSyncDelayNanos(0)).isCloseTo(expectedDelayMicros * 1_000L, within(20_000L));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4000, 0, 0", "8194, 0, 2000", "8194, 1500, 500", "8194, 3000, 0", "50000, 1000, 3194"})
+    void spacesSyncsOnlyWhileCommitsTakeLongerThanPeriod(
+            int latencyMicros, int elapsedMicros, int expectedDelayMicros) {
+        runUntilPaced();
+
+        for (int count = 0; count < 1_000; count++) {
+            rounds.recordFollowerLatency(latencyMicros * 1_000L);
+        }
+
+        nowNanos += PERIOD_NANOS / 2 - getPhaseNanos();
+        assertThat(rounds.getSyncDelayNanos(elapsedMicros * 1_000L))
+                .isCloseTo(expectedDelayMicros * 1_000L, within(1_000L));
     }
 
     @ParameterizedTest

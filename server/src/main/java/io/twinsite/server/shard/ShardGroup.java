@@ -57,11 +57,11 @@ public final class ShardGroup {
                 .toList();
     }
 
-    /** Returns how long a sync should wait for more entries, which is the longest delay that a shard asks for. */
-    public long findSyncDelayNanos() {
+    /** Returns the longest {@link io.twinsite.scheduler.RoundSchedule#getSyncDelayNanos} of the shards. */
+    public long findSyncDelayNanos(long elapsedNanos) {
         long delayNanos = 0;
         for (ShardRunner runner : runners) {
-            delayNanos = Math.max(delayNanos, runner.getRounds().getSyncDelayNanos());
+            delayNanos = Math.max(delayNanos, runner.getRounds().getSyncDelayNanos(elapsedNanos));
         }
         return delayNanos;
     }

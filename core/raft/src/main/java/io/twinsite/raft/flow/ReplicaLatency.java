@@ -49,6 +49,10 @@ public final class ReplicaLatency {
         return sampleStartNanos <= nowNanos - SAMPLE_INTERVAL_NANOS;
     }
 
+    public long getAverageNanos() {
+        return averageNanos;
+    }
+
     /** Returns the time after which an answer is late. */
     public long getLatenessNanos() {
         return 2 * averageNanos + LATENESS_MARGIN_NANOS;

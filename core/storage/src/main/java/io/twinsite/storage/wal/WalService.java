@@ -14,7 +14,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +29,7 @@ public final class WalService implements AutoCloseable {
     private final LatencyHistogram syncLatency = new LatencyHistogram();
     private final WriteAheadLog log;
     private volatile boolean isClosed;
-    private LongSupplier commitDelayNanos = () -> 0;
+    private LongUnaryOperator commitDelayNanos = _ -> 0;
     private @Nullable SlowCommitDetector slowCommits;
     private Runnable commitStartListener = () -> {};
     private Runnable commitEndListener = () -> {};
@@ -49,8 +49,11 @@ public final class WalService implements AutoCloseable {
         commitEndListener = endListener;
     }
 
-    /** Sets how long the writer waits for more batches before each commit. Call it before {@link #startWriter}. */
-    public void setCommitDelay(LongSupplier delayNanos) {
+    /**
+     * Sets how long the writer waits for more batches before each commit, given the time since the previous one began. Call
+     * it before {@link #startWriter}.
+     */
+    public void setCommitDelay(LongUnaryOperator delayNanos) {
         commitDelayNanos = delayNanos;
     }
 
@@ -98,8 +101,9 @@ public final class WalService implements AutoCloseable {
     }
 
     // A signal during the previous commit may have left a permit, which ends the first park at once.
-    private void waitForMoreBatches() {
-        long endNanos = System.nanoTime() + commitDelayNanos.getAsLong();
+    private void waitForMoreBatches(long lastCommitStartNanos) {
+        long nowNanos = System.nanoTime();
+        long endNanos = nowNanos + commitDelayNanos.applyAsLong(nowNanos - lastCommitStartNanos);
         while (System.nanoTime() < endNanos) {
             LockSupport.parkNanos(endNanos - System.nanoTime());
         }
@@ -114,10 +118,11 @@ public final class WalService implements AutoCloseable {
     }
 
     private void commitUntilClosed(IntConsumer durabilityListener) {
+        long commitStartNanos = System.nanoTime();
         while (!isClosed) {
             if (log.hasSubmittedBatches()) {
-                waitForMoreBatches();
-                long commitStartNanos = System.nanoTime();
+                waitForMoreBatches(commitStartNanos);
+                commitStartNanos = System.nanoTime();
                 commitStartListener.run();
                 log.writeCommit();
                 if (log.isWaitingForSpace()) {
