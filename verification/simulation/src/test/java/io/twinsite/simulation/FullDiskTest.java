@@ -138,7 +138,9 @@ class FullDiskTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void resumesAfterDeletesFreeSpace(boolean areDeletesSparse) {
-        limitRoom(eastNodes);
+        // The deleted documents must exceed the 64 KiB by which the free space has to pass the reserve.
+        int roomBytes = areDeletesSparse ? 2 * ROOM_BYTES : ROOM_BYTES;
+        eastNodes.forEach(node -> node.getVolume().limitCapacity(SimulatedVolume.RESERVE.reserveBytes() + roomBytes));
         int storedCount = putUntilRefused(EAST);
         assertThat(storedCount).isBetween(1, DOCUMENT_COUNT - 1);
         scenario.waitUntilQuiescent();
