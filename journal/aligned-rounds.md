@@ -92,6 +92,49 @@ These changes were not timed by themselves: a request for another shard no longe
 between rounds, the third copy waits 60 ms instead of 20, and the other site's clocks are probed in rotation. The replica layout and the shard count are unchanged.
 A node's three replica sets share no peer, so one prompt follower can serve only a third of its partitions.
 
+## Clients that wait
+
+The loss with locks was real. On a machine with a load average of 65, 256 clients that lock and then write got 20,700 operations per second against 33,400 with 0.3.0.
+The profiles showed about the same work per operation and more idle time, so the cause was latency.
+
+One cluster with 1,024 partitions then switched between variants in random order every 0.8 s, under that load. One run, on the same busy machine. Counts are per period of 4.2 ms over all nodes, as
+means of 12 to 15 intervals with a standard error of 6%. CPU time is that of the shards and the log.
+
+| Variant | Requests | CPU µs per request | Turns | Late rounds of a partition |
+|---|--:|--:|--:|--:|
+| Always paced | 155 | 76 | 44 | 8 |
+| Never paced | 246 | 66 | 82 | 16 |
+| That, and both followers get every round (kept) | 277 | 65 | 98 | 0 |
+| Never paced, and a turn follows the tasks that its poll has caused (kept) | 237 | 68 | 70 | 16 |
+| That, and frames leave before the log's thread is woken (dropped) | 237 | 67 | 70 | 16 |
+| Both kept changes | 257 | 68 | 80 | 0 |
+
+- **The spare follower cost such clients 8 to 11%,** and saved no CPU time. A commit waited for the follower that is faster on average, instead of the faster one of that round. A round now goes
+  to both if the probe finds a closed loop, or no requests overlap. At saturation the packets per write did not change.
+- **The first input of a poll queued the turn ahead of that poll's responses.** A lone write therefore waited for the stream's frame and two commit notices. The new order also saves a seventh
+  of the turns, but no CPU time: a turn's fixed work is under 2% of the profile at 40,000 writes/s.
+
+Three warm clusters with 64 partitions ran side by side at a load average of 88, and one client took turns between them. Medians of one run, in µs:
+
+| | 0.3.0 | Before | With both changes |
+|---|--:|--:|--:|
+| A write every 50 ms | 1,660 | 1,775 | 1,583 |
+| Consecutive writes | 1,060 | 1,313 | 1,092 |
+| Consecutive gets | 314 | 369 | 342 |
+
+## Spaced syncs
+
+On 2 x 12 separate machines at 50,000 writes/s per site, a node synced 2.2 times per period. Commits took 14 ms there, so we suppose that rounds arrived at any phase. A minimum interval between the starts
+of two syncs does not depend on arrivals. On 2 x 3 nodes of a busy machine at 12,000 writes/s, variants switched every 0.8 s, 26 times each:
+
+| Interval | Syncs per node and period | CPU µs per request, shards and log | Mean time in the node, ms |
+|---|--:|--:|--:|
+| None | 1.67 | 136 | 5.7 |
+| One period | 1.15 | 130 | 7.4 |
+| Half of what the prompt followers take beyond a period, up to one period (kept) | 1.73 | 136 | 5.8 |
+
+A fixed interval does not fit into the service level. The kept rule does nothing where that can be met, as in this run, and reaches a whole period where followers take 12.6 ms.
+
 ## What else we learned
 
 - **The probe rarely mistakes an open load.** In 504 cycles at 24,000 writes/s on a busy machine, the average score was 0.07 with a deviation of 0.29, and 4.2% of the requests were unpaced, 3.1 points of them

@@ -202,12 +202,54 @@ cached documents allocated 1.9 KB in the shards, of which no call site has over 
 A shard ran seven turns per round there, because every socket read and every sync ends with one. A node synced twice per period. Presumably the other nodes' rounds cross that
 network later than the 1.6 ms for which a sync may wait; their arrivals were not recorded.
 
-### What stands in the way of the targets
+## Release 0.4.0 beside the prototype
 
-A third of 0.3.0's CPU time needs 44% less than now, and half for upserts 17% less. The largest stage of our own is a tenth, and without the compilers and zstd the rest would
-have to fall to less than half. Two approaches have failed to do that: removing objects and copies (steps 1 to 4), and changing where the remaining objects and the compiled code
-lie (this step). The time is cache misses spread over all stages: no method of ours has 5%, and the largest, the prefetch of index slots, waits 175 ns per key. The prototype has few such
-misses because it has one log and one table per shard, where the product has a Raft group, an index, a feed, a backlog and a stream for each partition.
+µs per client write over all six nodes. The totals and the compilers' rows are medians of three runs on an idle machine: 9f14e871 for the uniform profile, and 597cebc6 for upserts. **The stages are estimates.** They divide
+the rest by the shares of one profile each, taken on a machine with a load average of 60 to 100. That machine batches more, so it understates sockets and the log at 40,000 writes/s. The upserts' shares
+are from another generator.
+
+| Stage | Prototype, with imports | Uniform, saturated | Uniform, 40,000/s | Upserts, saturated |
+|---|--:|--:|--:|--:|
+| zstd compression | 4.3 | 4.8 | 10.5 | 5.6 |
+| Cleaning | 2.0 | 3.5 | 7.7 | 0.6 |
+| Sockets and wake-ups | 1.6 | 5.1 | 17.0 | 4.0 |
+| Index updates | 1.4 | 3.7 | 8.6 | 2.5 |
+| The log's threads | 0.8 | 4.3 | 12.9 | 3.7 |
+| Gets | 0.4 | 3.7 | 6.8 | 0 |
+| **The stages above** | **10.5** | **25.1** | **63.5** | **16.4** |
+| Admission, lookups, decisions, locks | | 7.2 | 14.3 | 2.0 |
+| Raft and proposals | | 5.3 | 12.4 | 3.0 |
+| Stream | | 3.9 | 7.4 | 1.9 |
+| Rest of apply, with the backlog | | 3.5 | 7.7 | 2.6 |
+| KV frames | | 3.2 | 4.8 | 0.8 |
+| Flush | None | 2.5 | 6.1 | 1.6 |
+| Feed | None | 2.2 | 3.6 | 0 |
+| Other | | 5.7 | 13.7 | 2.2 |
+| **The other stages** | **5.5 to 7.5** | **33.5** | **70.0** | **14.1** |
+| JIT compilers | | 14.9 | 17.4 | 2.9 |
+| **All** | **16 to 18** | **73.5** | **151.2** | **33.2** |
+| 0.3.0 in the same comparison | | 129.8 | 239.9 | 52.3 |
+
+Beside those upserts, the prototype took 12.6 µs.
+
+## What stands between the product and twice the limit
+
+Twice the limit is 32 to 36 µs with imports, and 25 for upserts. The product takes 4.3 and 2.6 times the limit. **No stage holds the difference.** If the compilers had finished and the first six stages cost what they do in the prototype,
+44 µs would remain. Three things stand in the way.
+
+1. **State per partition.** The prototype has one log and one table per shard. The product has a Raft group, an index, a feed, a backlog, a lock table and a stream for each partition, and a write visits them on six replicas. The time is
+   cache misses spread over all of them: no method of ours has 4%. Raft takes 7% with 64 partitions and 15% with 1,024. [One log for several partitions](hot-path.md#where-the-time-goes-below-saturation) would save about 15%.
+2. **Small batches.** At 40,000 writes/s, stages whose work per write is fixed, such as zstd and the index, cost over twice as much as at saturation. We attribute that to caches that are cold after each wake-up; the machines have no counters
+   to prove it. The prototype has the same curve: 16 to 18 µs at saturation, 30 at 200,000 writes/s and 60 at 80,000. Only longer rounds make larger batches, and write p99 is already 9 to 9.5 of the allowed 10 ms.
+3. **Warm-up.** A fifth of the saturated figure is compilation in a node's first minutes. After ten minutes of the production profile it was 2.2 µs.
+
+| Missed target | Result | Structurally different attempts, and their gains |
+|---|---|---|
+| A third of 0.3.0's CPU time at saturation | 0.57 | Bytes and views instead of objects, with the log as the store: nearly all of the gain (steps 1 to 4). Placement and prefetching of the remaining objects: 2 to 3% (step 5). [Less inlining and later compilation](compile-thresholds.md): each slows an old or a young node |
+| Half for upserts | 0.63 | The same. zstd alone is a fifth of the target |
+| Half at 40,000 writes/s | 0.63 | [Rounds by load, and a spare follower](load-batching.md): 0.75. [Aligned rounds](aligned-rounds.md), with the new data path: 0.56 to 0.63. Holding requests until the round: 5 µs for 0.5 ms. [Fewer turns per poll](aligned-rounds.md#clients-that-wait): nothing. [One sync per period](aligned-rounds.md#spaced-syncs): 5% for 1.7 ms |
+| The default profile no dearer than in 0.3.0 | 1.04 | Shared update state and prefetching: 2 to 3%. Rarer flushes: 3%, but they break the admission of a full node. Most of its [entries hold one write](#the-default-profile) |
+| Write p50 at 40,000 writes/s as in 0.3.0 | 5.2 against 2.7 ms | It is the price of pacing. [Without it](aligned-rounds.md#variants), p50 is 2.5 ms and the CPU time 1.55 times as high. Rounds of 2.1 and 3.1 ms still gave 3.8 to 5.1 ms |
 
 ## Decisions
 
