@@ -16,6 +16,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the checker itself, with the slow CPUs of {@link Profile#OVERLOAD}. */
 class PlannedHandoversTest {
@@ -37,11 +39,12 @@ class PlannedHandoversTest {
         invariants.onTimeElapsed(0);
     }
 
-    @Test
-    void acceptsUnreadyLeaderWhileLargeFramesPauseItsFollowers() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 128})
+    void acceptsUnreadyLeaderWhileLargeFramesPauseItsFollowers(int fragmentCount) {
         Replica leader = getLeader();
 
-        sendLargeFramesToFollowers();
+        sendLargeFramesToFollowers(fragmentCount);
         scenario.waitUntil(() -> leader.getRaftStatus().blockedCause() == BlockedCause.QUORUM_UNAVAILABLE);
 
         invariants.onTimeElapsed(0);
@@ -50,7 +53,7 @@ class PlannedHandoversTest {
 
     @Test
     void reportsUnreadyLeaderAfterSuchPauseHasEnded() {
-        sendLargeFramesToFollowers();
+        sendLargeFramesToFollowers(1);
         cluster.getScheduler().runFor(Duration.ofSeconds(5));
         Replica leader = getLeader();
 
@@ -60,8 +63,12 @@ class PlannedHandoversTest {
         assertThatThrownBy(() -> invariants.onTimeElapsed(0)).hasMessageContaining("made a node unready");
     }
 
-    private void sendLargeFramesToFollowers() {
-        listFollowerNodes().forEach(node -> node.getProcess().queueInput(0, LARGE_FRAME_BYTES, _ -> {}));
+    private void sendLargeFramesToFollowers(int fragmentCount) {
+        for (SimulatedNode node : listFollowerNodes()) {
+            for (int index = 0; index < fragmentCount; index++) {
+                node.getProcess().queueInput(0, LARGE_FRAME_BYTES / fragmentCount, _ -> {});
+            }
+        }
     }
 
     private List<SimulatedNode> listFollowerNodes() {

@@ -212,7 +212,7 @@ public final class NodeProcess {
         });
     }
 
-    /** Returns whether, after {@code sinceNanos}, a shard was busy with a frame whose bytes take half an election timeout. */
+    /** Returns whether, after {@code sinceNanos}, a shard was busy with frames whose bytes take half an election timeout. */
     public boolean wasPausedByFrameSince(long sinceNanos) {
         return threads.stream().anyMatch(thread -> thread.getPauseEndNanos() > sinceNanos);
     }

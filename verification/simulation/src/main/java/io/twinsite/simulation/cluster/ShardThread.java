@@ -28,6 +28,7 @@ final class ShardThread implements NodeClock {
     private long busyUntilNanos;
     private long chargedItemNanos;
     private long turnNanos;
+    private long waitingPeerBytes;
     private long pauseEndNanos = Long.MIN_VALUE;
     private boolean isBusy;
 
@@ -38,8 +39,8 @@ final class ShardThread implements NodeClock {
     private record Step(Runnable action, boolean hasNewWork) {}
 
     /**
-     * Work costs {@code slowdownFactor} times what it does on a server; 0 makes it free. A frame whose bytes alone take
-     * {@code minPauseNanos} counts as a pause.
+     * Work costs {@code slowdownFactor} times what it does on a server; 0 makes it free. Waiting frames from this site whose
+     * bytes alone take {@code minPauseNanos} count as a pause, because the turn's heartbeats follow them.
      */
     ShardThread(
             Scheduler scheduler,
@@ -63,13 +64,16 @@ final class ShardThread implements NodeClock {
             process.execute(step);
             return;
         }
+        int peerBytes = hasNewWork ? 0 : frameBytes;
+        waitingPeerBytes += peerBytes;
+        long waitingNanos = waitingPeerBytes * NANOS_PER_FRAME_BYTE * slowdownFactor.getAsInt();
+        if (waitingNanos >= minPauseNanos) {
+            pauseEndNanos = Math.max(busyUntilNanos, scheduler.getNowNanos()) + waitingNanos;
+        }
         waitingSteps.add(new Step(
                 () -> {
-                    long frameNanos = frameBytes * NANOS_PER_FRAME_BYTE;
-                    chargeTime(NANOS_PER_STEP + frameNanos);
-                    if (frameNanos * slowdownFactor.getAsInt() >= minPauseNanos) {
-                        pauseEndNanos = busyUntilNanos;
-                    }
+                    chargeTime(NANOS_PER_STEP + frameBytes * NANOS_PER_FRAME_BYTE);
+                    waitingPeerBytes -= peerBytes;
                     step.run();
                 },
                 hasNewWork));
