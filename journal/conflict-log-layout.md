@@ -32,7 +32,7 @@ where they are, so there is no conversion to crash.
 
 ## Measurements
 
-`benchmarks/conflict-log.sh COUNT 2000 --shards 2 --set wal_size=128MiB`: bodies of 100 bytes, 2 x 3 nodes of two cores, one run
+An earlier `benchmarks/conflict-log.sh`, with 2,000 writes/s and two shards: bodies of 100 bytes, 2 x 3 nodes of two cores, one run
 each. The machine was shared (load average 50 to 110 on 32 cores), and the control's p99 varied from 10 to 46 ms between runs.
 
 | | Before: 2 million, 1,024 partitions | After: the same | After: 1.5 million, 64 partitions |

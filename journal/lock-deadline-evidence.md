@@ -35,3 +35,11 @@ A client that was never fast keeps its old bounds, and its writes are unconfirme
 Time in a node's socket no longer counts, as the request has not arrived. A replicated write has no response, so it is still timed by
 reads. A slow client can no longer make it late, but can leave it unconfirmed. It also notices the write's arrival late, which
 can attribute it to a later lock; for such clients the nodes' `lock_drain` is the only evidence.
+
+| Test of the checker, with 100 locks of 5 s | Late | Unconfirmed |
+|---|--:|--:|
+| The old client is paused for 16 s | 25 | 17 |
+| The new one, three runs | 0, 0, 0 | 29, 18, 0 |
+| The new one, while the nodes start each drain 10.5 s late | 127 | 41 |
+
+In the first two of those three runs, connections were closed during the pause, which leaves local writes unconfirmed too. The third pause began about a second into the load.

@@ -60,7 +60,11 @@ at followers and at the other site.
 
 None was kept: with 32 or 16, a slow node's requests waited 1.7 and 3.4 s in `movesLoadFromSlowNodeUntilItServesTheRest`, against
 24 ms. That minimum binds only on a slow thread. On a server the slice grows with the turn up to 15 ms, which probably explains the lags
-above. Shrinking it under pressure is the next thing to measure; it may cost throughput with many partitions per shard.
+above.
+
+A second attempt divided the clients' slice only while the shard refuses requests and its turns exceed 100 ms (`experiments/scheduler-shares`). By 2 or by 4, the lag in
+`keepsLagWhileSlowSitesAreOverloaded` still peaked at 3.0 and 2.9 s, and the slow node's test failed again.
+A slow node's long turns probably consist of its followers' work, which its own clients cannot shorten.
 
 ## Bursts on a slow thread
 
@@ -84,3 +88,19 @@ On the idle machine above, `hot-locks` with locks of 10 s collapsed: a p99 of 10
 unconfirmed deadlines and none late. The third run timed out. Its locks and the checker's own probes added, by estimate, 40% to the
 requests, so the load was beyond saturation. The compared phase now omits the probes. Its one run since, at a fifth of the size and a
 load average of 127, still failed: 14 s against 295 ms, with 11 unconfirmed deadlines and none late. It needs an idle machine.
+
+A second attempt used P4's slack: drains got a smaller share until their backlog was 1 s old (`experiments/scheduler-shares`). The simulated ratio at 20% fell from 2.4 to 1.69 with a
+share of 10%, and to 1.55 with 3%. It was not kept. It still misses 1.5, a long queue would lose a second of its deadline, and on a server such a short drain fits the minimum slice anyway.
+
+**What stands in the way is the queue's storage.** `hot-locks --scale 0.3 --lock-duration 9s` ran once on 12 CPUs of a machine with a load average of about 100, at 70% of 86,000 writes/s
+per site. Other keys' p99 was 786 ms against 23. At saturation none of 427,686 deferred writes was late or unconfirmed, and the longest took 4.7 s.
+
+| Share of a node's CPU time with the locks | |
+|---|--:|
+| The lock code | 15% |
+| Of that, reading queues back on the shard | 4% |
+| RocksDB's commits, flushes and reads, for queues, conflict records and the backlog | 14% |
+| The write buffer and the overlay, which overlap with the other rows | 11% |
+
+That uses up the 30% of headroom, and the scenario releases all locks within about 6 s of each period. A queued write is a raw row in RocksDB on three replicas. Pointing
+at its record in the log, as documents do, would remove most of this; it was not built.
