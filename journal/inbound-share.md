@@ -20,6 +20,9 @@ flush was the bottleneck. A stall blocks the engine's whole commit, so the clien
 
 The default family needed as many memtables: its flushes wait behind those of conflict records, and it stalled in their place.
 
+A node whose flush was slower than its peers' still reached the limit, because their leaders' streams filled it through its followers. Once the share is used, those now wait from
+64 MiB as they do for large entries: for up to 3 s, after which they slow their leader.
+
 A small loser can copy a 20 MiB winner from its document's queue. That copy now waits for the same share, unless the queue has had a lock or
 holds a local write, because P4's deadline may then apply.
 
@@ -33,8 +36,11 @@ One run each, with 2,048 writes in flight per site. Six nodes shared 12 CPUs and
 | The share, and the conflict family's memtables, 20 s | 98,000 | 2.2 | 13 |
 | The default family's too, 7 s | 148,000 | 1.8 | 4.8 |
 | Separate keys in that run | 141,000 | 0.7 | 0.5 |
+| A third memtable for the backlog, 7 s | 135,000 | 1.2 | 3.9 |
+| Separate keys in that run | 151,000 | 0.3 | 0.3 |
 
-The last two rows had 25,601 and 10,205 refusals, which the client retried. The lag now grows while losers arrive faster than
+The last four rows had 25,601, 10,205, 21,273 and 0 refusals, which the client retried. Counting conflict records four times did not keep the slower node
+from its limit, which led to the followers' wait. The lag now grows while losers arrive faster than
 RocksDB takes them, as P5 forbids slowing the other site's clients.
 
 `InboundPressureTest` stalls a site's flushes while the other site fills its engines. Without the share, local writes get no answer until the flush ends.
@@ -42,4 +48,4 @@ RocksDB takes them, as P5 forbids slowing the other site's clients.
 ## The CPU time of a conflict
 
 `bench --scenario same-keys` now counts all CPU time until the backlog has drained, and runs its control first. A write cost 129 µs with 95% losers, and 82 µs with
-separate keys, a ratio of 1.57. The earlier measurement omitted the backlog, and its control paid for it.
+separate keys, a ratio of 1.57, and 1.69 in the next run. The earlier measurement omitted the backlog, and its control paid for it.

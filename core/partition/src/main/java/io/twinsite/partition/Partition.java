@@ -242,11 +242,15 @@ public final class Partition implements StateMachine {
     @Override
     public boolean canApplyEntry(boolean isReplay) {
         boolean isLarge = state.getFragments().hasIncompleteEntry();
-        if (leader != null || !(isReplay || isLarge)) {
+        if (leader != null) {
             return true;
         }
-        return !(isLarge && state.mustYieldToClients())
-                && !state.getContext().getStorage().isUnderPressure();
+        // The streams of other nodes' leaders do not know that this engine is behind.
+        var storage = state.getContext().getStorage();
+        if ((isLarge || !storage.hasRoomForReplication(/* pendingConflictBytes= */ 0)) && state.mustYieldToClients()) {
+            return false;
+        }
+        return !(isReplay || isLarge) || !storage.isUnderPressure();
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.twinsite.partition.shard.StoreSettings;
 import io.twinsite.raft.RaftSettings;
 import io.twinsite.simulation.cluster.Scheduler;
 import io.twinsite.simulation.cluster.SimulatedCluster;
+import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.workload.Operation;
 import io.twinsite.storage.wal.WalOptions;
 import java.time.Duration;
@@ -42,19 +43,27 @@ class InboundPressureTest {
 
     @Test
     void delaysNoLocalWriteWhileOtherSiteWritesSameKeys() {
-        assertLocalWritesAreNotDelayed(index -> index % SHARED_KEY_COUNT);
+        assertLocalWritesAreNotDelayed(cluster.getNodes(EAST), index -> index % SHARED_KEY_COUNT);
     }
 
     @Test
     void delaysNoLocalWriteWhileOtherSiteWritesOtherKeys() {
-        assertLocalWritesAreNotDelayed(index -> SHARED_KEY_COUNT + index);
+        assertLocalWritesAreNotDelayed(cluster.getNodes(EAST), index -> SHARED_KEY_COUNT + index);
     }
 
-    private void assertLocalWritesAreNotDelayed(IntUnaryOperator westKeyIndexes) {
+    @Test
+    void delaysNoLocalWriteWhileOtherLeadersPassOtherSitesWritesToSlowNode() {
+        var group = cluster.getGroup(EAST, ScenarioCluster.createKey(0));
+        SimulatedNode node = cluster.findLeader(group).orElseThrow().node();
+
+        assertLocalWritesAreNotDelayed(List.of(node), index -> SHARED_KEY_COUNT + index);
+    }
+
+    private void assertLocalWritesAreNotDelayed(List<SimulatedNode> slowNodes, IntUnaryOperator westKeyIndexes) {
         var eastWrites = new ArrayList<Operation>();
         int westWriteCount = 0;
 
-        setEastFlushStalled(true);
+        setFlushStalled(slowNodes, true);
         for (int step = 0; step < STEP_COUNT; step++) {
             submitWrite(EAST, step % SHARED_KEY_COUNT, eastWrites::add);
             for (int count = 0; count < WEST_WRITES_PER_STEP; count++) {
@@ -63,7 +72,7 @@ class InboundPressureTest {
             scheduler.runFor(STEP);
         }
         scenario.waitUntil(() -> eastWrites.size() == STEP_COUNT);
-        setEastFlushStalled(false);
+        setFlushStalled(slowNodes, false);
         scenario.waitUntilQuiescent();
 
         assertThat(listDistinctFailures(eastWrites)).isEmpty();
@@ -82,9 +91,8 @@ class InboundPressureTest {
                 .toList();
     }
 
-    private void setEastFlushStalled(boolean isStalled) {
-        cluster.getNodes(EAST)
-                .forEach(node -> node.getProcess().getEngineEnvironment().setFlushStalled(isStalled));
+    private static void setFlushStalled(List<SimulatedNode> nodes, boolean isStalled) {
+        nodes.forEach(node -> node.getProcess().getEngineEnvironment().setFlushStalled(isStalled));
     }
 
     private void submitWrite(Site site, int keyIndex, Consumer<Operation> listener) {
