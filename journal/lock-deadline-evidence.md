@@ -9,13 +9,20 @@ The checker suspended the 10 s only while all but one of a site's nodes refused 
 receiver accepts connections but [does not vote yet](../core/raft/README.md#the-restarted-replica-rule). Those partitions have no majority, and
 the contract counts from its return. Whether the old check failed depended on the source's restart: with one of about 4 s, a run passed with a longest delay of 4.8 s.
 
-The source now stays down for 10 s, so the case always arises. Halfway, the scenario asks which partitions have no leader. Only their
+The source now stays down for 10 s, so the case always arises. Meanwhile, the scenario writes to every partition, and notes those that do not answer within 6 s. Only their
 deadlines move, to the moment at which the source accepts connections, so its log replay and the elections count. Their number
 may not exceed that of the recovering replicas before the kill. A count taken after the kill was 0 beside two leaderless partitions; by
 reading, a replica with an incomplete log counts only while it knows a leader.
 
 With 5,000 locks and a load average of 130, 150 partitions had no majority for 19 s. None of 6,102 deferred writes was late, and the longest took 6.4 s.
 The logs of the 13 violations were not kept, so their cause is inferred.
+
+That version exempted the partitions without a leader. **Its next run failed**, with twice the documents and a load average of 130 to 240. Eleven writes were late, and eleven unconfirmed; three of each were printed.
+
+- The late ones landed 12 to 14 s after the kill, before the source's return. Their partitions had a leader, and by the counts (803 recovering replicas, 318 without a leader)
+  a second voter that still lacked its data. Such a partition has no majority either, hence the writes as probes.
+- The unconfirmed ones were read 15 s after the source's return, when 856 partitions beside an emptied node had to elect leaders. A restarted replica does not vote for
+  5 s beside an empty one, and the check counts that time too. How much of the rest was the machine's load is unknown.
 
 ## A slow client
 

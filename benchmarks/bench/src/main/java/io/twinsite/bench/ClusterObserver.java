@@ -1,19 +1,14 @@
 package io.twinsite.bench;
 
-import io.twinsite.model.Site;
 import io.twinsite.protocol.http.ApiPaths;
 import io.twinsite.protocol.http.ClusterStatus;
-import io.twinsite.protocol.http.PartitionList;
-import io.twinsite.protocol.http.PartitionSummary;
 import io.twinsite.protocol.http.SiteStatus;
 import io.twinsite.tools.Polling;
 import io.twinsite.tools.ToolException;
 import io.twinsite.tools.api.ApiClient;
 import io.twinsite.tools.api.ApiRequest;
 import java.time.Duration;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Reads the cluster's status and waits for conditions on it. */
 public record ClusterObserver(ApiClient client) {
@@ -21,13 +16,6 @@ public record ClusterObserver(ApiClient client) {
 
     public ClusterStatus fetchStatus() {
         return client.fetchJson(ApiRequest.get(ApiPaths.STATUS), ClusterStatus.class);
-    }
-
-    public Set<Integer> fetchLeaderlessPartitions(Site site) {
-        return client.fetchJson(ApiRequest.get(ApiPaths.PARTITIONS), PartitionList.class).partitions().stream()
-                .filter(summary -> summary.site().equals(site.getName()) && summary.leader() == null)
-                .map(PartitionSummary::partition)
-                .collect(Collectors.toSet());
     }
 
     /** Returns whether, within {@code timeout}, every partition served and no write awaited its verdict. */

@@ -23,7 +23,7 @@ final class ArrivalDetector {
     private final Warehouse warehouse;
     private final Worker worker;
     private final Site source;
-    private final Map<Integer, Integer> markerIndexByPartition = new HashMap<>();
+    private final Map<Integer, Integer> markerIndexByPartition;
 
     /** For each partition with a marker in flight, the callbacks that wait for the next marker. */
     private final Map<Integer, List<Runnable>> waitingCallbacks = new HashMap<>();
@@ -32,11 +32,7 @@ final class ArrivalDetector {
         this.warehouse = warehouse;
         this.worker = worker;
         this.source = source;
-        int partitionCount = worker.getClient(source).getClusterMap().leaderIndexes().length;
-        for (int rank = 0; markerIndexByPartition.size() < partitionCount; rank++) {
-            int keyIndex = worker.getKeys().getMarkerIndex(source, rank);
-            markerIndexByPartition.putIfAbsent(worker.computePartition(source, keyIndex), keyIndex);
-        }
+        this.markerIndexByPartition = worker.findMarkerIndexes(source);
     }
 
     /** Runs {@code onArrival} once {@code write} has arrived, unless the load stops first. */

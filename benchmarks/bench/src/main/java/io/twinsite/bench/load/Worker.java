@@ -29,6 +29,7 @@ import io.twinsite.tools.kv.ServerTimes;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -155,6 +156,17 @@ public final class Worker {
     int computePartition(Site site, int keyIndex) {
         return Key.of(keys.formatKey(keyIndex))
                 .getPartition(getClient(site).getClusterMap().leaderIndexes().length);
+    }
+
+    /** Returns, for each partition, a key that only markers from {@code site} write. */
+    public Map<Integer, Integer> findMarkerIndexes(Site site) {
+        var indexByPartition = new HashMap<Integer, Integer>();
+        int partitionCount = getClient(site).getClusterMap().leaderIndexes().length;
+        for (int rank = 0; indexByPartition.size() < partitionCount; rank++) {
+            int keyIndex = keys.getMarkerIndex(site, rank);
+            indexByPartition.putIfAbsent(computePartition(site, keyIndex), keyIndex);
+        }
+        return indexByPartition;
     }
 
     EventLoop getEventLoop() {

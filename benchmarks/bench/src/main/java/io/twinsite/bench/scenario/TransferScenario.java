@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * timed once, and then repeated with its receiver and with a source killed halfway.
  */
 final class TransferScenario implements Scenario {
-    /** Outlasts the elections after a kill, and leaves the checker time to learn of those that have failed. */
-    private static final Duration ELECTION_WAIT = Locking.MAX_DELAY.dividedBy(2);
+    /** Lets the clients notice a kill, so that no probe is sent to the killed node. */
+    private static final Duration PROBE_DELAY = Duration.ofSeconds(1);
+
+    /** Outlasts the elections, and ends before a write can exceed P4's limit. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(6);
 
     private enum Disk {
         CURRENT,
@@ -89,20 +93,37 @@ final class TransferScenario implements Scenario {
     }
 
     /**
-     * A recovering replica does not vote, so its partition has no majority while the source is down. That lasts longer than
-     * P4's limit, which then counts from the source's return, and without interruption for the other partitions.
+     * A recovering replica either does not vote or cannot append yet, so its partition has no majority while the source is
+     * down. That lasts longer than P4's limit, which then counts from the source's return for those partitions only.
      */
     private static void waitWithoutMajority(ScenarioRun run, Load load, Disk disk, long recoveringCount) {
         long killNanos = System.nanoTime();
         Site site = Site.fromName(run.getOptions().faultNode.site());
-        Polling.sleep(ELECTION_WAIT);
-        Set<Integer> partitions = run.getSession().getObserver().fetchLeaderlessPartitions(site);
+        Polling.sleep(PROBE_DELAY);
+        Set<Integer> partitions = findUnwritablePartitions(run, site);
         load.recordLostMajority(site, killNanos, partitions);
         run.expectTimedAtMost(
-                disk.name().toLowerCase(Locale.ROOT) + "_disk_source_kill_leaderless_count",
+                disk.name().toLowerCase(Locale.ROOT) + "_disk_source_kill_unwritable_count",
                 partitions.size(),
                 recoveringCount);
-        Polling.sleep(Locking.MAX_DELAY.minus(ELECTION_WAIT));
+        Polling.sleep(Locking.MAX_DELAY.minus(PROBE_DELAY).minus(PROBE_TIMEOUT));
+    }
+
+    private static Set<Integer> findUnwritablePartitions(ScenarioRun run, Site site) {
+        Set<Integer> partitions = run.getWorkers().runAction((worker, result) -> {
+            Set<Integer> pending = ConcurrentHashMap.newKeySet();
+            worker.findMarkerIndexes(site).forEach((partition, keyIndex) -> {
+                pending.add(partition);
+                worker.upsertDocument(site, keyIndex, write -> {
+                    if (write.isSuccessful()) {
+                        pending.remove(partition);
+                    }
+                });
+            });
+            result.accept(pending);
+        });
+        Polling.sleep(PROBE_TIMEOUT);
+        return Set.copyOf(partitions);
     }
 
     private static long countRecoveringReplicas(ScenarioRun run) {
