@@ -59,9 +59,25 @@ receiver's sockets, from 2% to 98% of the bytes. The host withheld CPU time in a
 | The sources' CPU seconds, without load | 60, 62, 57 | 14, 13, 13 |
 
 The medians are 4.6 and 3.3 times those of 0.3.0, **short of the fivefold target**, and the p99 misses twice its normal value. A transfer took about 4 s, in a JVM that had
-just started; a larger node was not measured. Leaderships returned to the node during its transfer. Counting snapshots as its catch-up would delay that, and was not measured.
+just started; a larger node was not measured. Leaderships returned to the node during its transfer. They [no longer do](leaders-follow-capacity.md#the-returning-rack).
 
 The steps were not measured apart. With the rate limit still in place, the first could not have shown its gain.
+
+## The receiver's flushes
+
+An import stops at 64 MiB of unflushed documents per shard, so it gets at most that much per flush. By the code's constants and the disk's rate, one flush took about 300 ms: 80 for a freeze during which
+the disk is idle, 160 for the segments, and the rest for the index and the commit. That allows 220 MB/s per shard, which is less than its CPU does. This is a model, not a trace.
+
+| Change | Evidence |
+|---|---|
+| A flush that an import waits for freezes in 2 ticks instead of 8 | `BufferedShardTest` |
+| An urgent flush syncs its segments every 2 MiB instead of every 512 KiB | One thread on a shared disk wrote 429, 431 and 413 MB/s with the small step, and 750, 845 and 203 with the large one |
+| The receiver takes no leadership back until its rebuild ends | `ReplicationTest` |
+
+They were not timed apart. `benchmarks/rebuild.sh` measures them together; on a machine with a load average of 65 to 110 single runs without load gave 203 MB/s before and 164 after. Other jobs shared its disk, so that decides nothing.
+
+A fifth of the receiving shards' time is in the first read and write of each index slot, probably page faults. Touching a partition's index when it is sized would halve the faults, but stop a shard for about 60 ms per
+partition of 1.5 million documents, by estimate. It was not built.
 
 ## An empty disk became faster than a current one
 
