@@ -111,6 +111,8 @@ means of 12 to 15 intervals with a standard error of 6%. CPU time is that of the
 
 - **The spare follower cost such clients 8 to 11%,** and saved no CPU time. A commit waited for the follower that is faster on average, instead of the faster one of that round. A round now goes
   to both if the probe finds a closed loop, or no requests overlap. At saturation the packets per write did not change.
+- **Short turns do not prove spare time.** With that rule alone, a restarted node beside saturated ones missed its share of the leaderships in four of seven seeds of `SaturatedSiteTest`, against none without
+  the rule. Both followers must now also acknowledge within two periods on average, and ten of ten seeds pass. The timings here predate that condition.
 - **The first input of a poll queued the turn ahead of that poll's responses.** A lone write therefore waited for the stream's frame and two commit notices. The new order also saves a seventh
   of the turns, but no CPU time: a turn's fixed work is under 2% of the profile at 40,000 writes/s.
 
@@ -134,6 +136,7 @@ of two syncs does not depend on arrivals. On 2 x 3 nodes of a busy machine at 12
 | Half of what the prompt followers take beyond a period, up to one period (kept) | 1.73 | 136 | 5.8 |
 
 A fixed interval does not fit into the service level. The kept rule does nothing where that can be met, as in this run, and reaches a whole period where followers take 12.6 ms.
+[On separate machines](syncs-on-separate-disks.md), that build had 0.47 of the syncs of 0.3.0.
 
 ## What else we learned
 

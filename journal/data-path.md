@@ -238,10 +238,10 @@ Twice the limit is 32 to 36 µs with imports, and 25 for upserts. The product ta
 44 µs would remain. Three things stand in the way.
 
 1. **State per partition.** The prototype has one log and one table per shard. The product has a Raft group, an index, a feed, a backlog, a lock table and a stream for each partition, and a write visits them on six replicas. The time is
-   cache misses spread over all of them: no method of ours has 4%. Raft takes 7% with 64 partitions and 15% with 1,024. [One log for several partitions](hot-path.md#where-the-time-goes-below-saturation) would save about 15%.
+   cache misses spread over all of them: no method of ours has 5%. Raft takes 7% with 64 partitions and 15% with 1,024. [One log for several partitions](hot-path.md#where-the-time-goes-below-saturation) would save about 15%.
 2. **Small batches.** At 40,000 writes/s, stages whose work per write is fixed, such as zstd and the index, cost over twice as much as at saturation. We attribute that to caches that are cold after each wake-up; the machines have no counters
    to prove it. The prototype has the same curve: 16 to 18 µs at saturation, 30 at 200,000 writes/s and 60 at 80,000. Only longer rounds make larger batches, and write p99 is already 9 to 9.5 of the allowed 10 ms.
-3. **Warm-up.** A fifth of the saturated figure is compilation in a node's first minutes. After ten minutes of the production profile it was 2.2 µs.
+3. **Warm-up.** A fifth of the saturated figure is compilation in a node's first minutes. Late in a 12-minute run of the production profile it was 2.2 µs.
 
 | Missed target | Result | Structurally different attempts, and their gains |
 |---|---|---|

@@ -46,6 +46,11 @@ With the last design, three alternating rounds gave 1.28 to 1.40 for separate ov
 Both had to stay within 1.5. The remainder of the first is one `recv` and one `send` per request, about 10 µs on loopback, so that ratio
 rises whenever the pipelined cost falls.
 
+**Release 0.4.0 misses the first ratio.** At a load average of about 100, three rounds gave 1.55 / 1.68 / 1.88: 48 / 54 / 56 µs against 31 / 32 / 30. A later profiled round gave 1.47, and 0.3.0 took
+73 / 69 / 65 against 46 / 38 / 40 in another run. Of that round's 15.5 µs of difference, 5 were the responses' `send` and 3 `recv` and `epoll_wait`, nearly all in the kernel. The rest was spread
+over all stages, whose batches are smaller at the lower rate. Sharing the read buffer and the flush task per loop, and pacing the flushes, had left one system call per request and direction. Only
+a transport that submits several sockets' operations at once, such as io_uring, has fewer; it was not built. HTTP over separate KV was 1.34 / 1.45 / 1.40.
+
 HTTP's 29 µs beyond KV in the second row, from the profile:
 
 | Stage | µs |

@@ -1,6 +1,7 @@
 package io.twinsite.raft;
 
 import io.twinsite.raft.Message.ReadProbe;
+import io.twinsite.scheduler.RoundSchedule;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * spare work, as soon as the round is late, or at once if the round is latency-bound. This decides only when messages are sent, never what they prove.
  */
 final class RoundSender {
+    private static final long MAX_FAST_FOLLOWER_NANOS = 2 * RoundSchedule.PERIOD_NANOS;
+
     private final Replica replica;
     private final RaftContext shard;
     private final FollowerSet followers;
@@ -42,9 +45,10 @@ final class RoundSender {
     void startRound(boolean includesReads, boolean needsAllFollowers) {
         FollowerProgress prompt = needsAllFollowers ? null : selectPromptFollower();
         var probe = includesReads ? new ReadProbe(reads.startRound()) : null;
+        // A latency-bound round keeps its deadline, by which the schedule detects overlapping requests.
+        boolean isForAllFollowers = prompt == null || (shard.rounds.isLatencyBound() && !hasSlowFollower());
         for (FollowerProgress voter : followers.getVoters()) {
-            // A latency-bound round keeps its deadline, by which the schedule detects overlapping requests.
-            if (prompt == null || voter == prompt || shard.rounds.isLatencyBound()) {
+            if (isForAllFollowers || voter == prompt) {
                 sendPromptly(voter, probe);
             } else if (hasNewEntries()) {
                 voter.deferEntries();
@@ -92,6 +96,16 @@ final class RoundSender {
     void stopWaiting() {
         awaitedFollower = null;
         shard.roundDeadlines.clearDeadline(replica.groupId);
+    }
+
+    // A slow follower would rarely answer first, and is often slow because it has no time for more frames.
+    private boolean hasSlowFollower() {
+        for (FollowerProgress voter : followers.getVoters()) {
+            if (voter.peer.latency.getAverageNanos() > MAX_FAST_FOLLOWER_NANOS) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void sendPromptly(FollowerProgress voter, @Nullable ReadProbe probe) {
