@@ -85,12 +85,11 @@ To learn the design, start with [version metadata](version-metadata.md), [consen
 - [Large bodies and small writes](large-bodies.md)
 - [One scheduler and one admission controller](scheduler.md)
 - [Overload with retrying clients](overload.md)
-- [The other site's share of the engine](inbound-share.md)
-- [Evidence for a lock's deadline](lock-deadline-evidence.md)
 - [One owner for memory](resource-model.md)
 - [Choosing a collector](garbage-collection.md)
 - [When the optimizing compiler runs](compile-thresholds.md)
 - [The AOT cache](aot-cache.md)
+- [The other site's share of the engine](inbound-share.md)
 
 ### Interfaces and upgrades
 
@@ -114,16 +113,21 @@ To learn the design, start with [version metadata](version-metadata.md), [consen
 - [Link emulator](link-emulator.md)
 - [Do the scenarios catch the customer's three failures?](customer-failures.md)
 - [Tests that were changed after they failed](weakened-tests.md)
+- [Evidence for a lock's deadline](lock-deadline-evidence.md)
 
 ## Measurements
 
 ### Release 0.4.0
 
+- [The full size again, for release 0.4.0](full-size-release.md)
 - [Where the time goes at full size, on the way to 0.4.0](full-size-0.4.0.md)
 - [The production profile with the log as the store](production-profile-log-store.md)
+- [The smallest cluster for 300,000 writes per second](smallest-cluster.md)
+- [Syncs and packets per write on 2 x 12 machines](syncs-on-separate-disks.md)
 
 ### Earlier releases
 
+- [Measurements from 0.2.0 to the development builds of 0.4.0](performance-0.2-to-0.4.md)
 - [Where the time goes at full size, release 0.3.0](full-size-0.3.0.md)
 - [Release 0.3.0 beside the measured limit and two peers](limit-0.3.0.md)
 - [Scaling on separate machines](scaling.md)
@@ -132,7 +136,6 @@ To learn the design, start with [version metadata](version-metadata.md), [consen
 - [Past verification runs](verification-runs.md)
 - [Measurements of the 0.1 releases on separate machines](scaling-0.1.md)
 - [Measurements of the 0.1 releases on one machine](performance-0.1.md)
-- [Measurements from 0.2.0 to the development builds of 0.4.0](performance-0.2-to-0.4.md)
 - [The baseline](baseline.md)
 
 ## Bugs

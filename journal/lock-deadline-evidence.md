@@ -7,7 +7,7 @@ lost its locks, and 2,805 at [full size](full-size-0.4.0.md), all at clients who
 
 The checker suspended the 10 s only while all but one of a site's nodes refused connections. `transfer` kills a source while the
 receiver accepts connections but [does not vote yet](../core/raft/README.md#the-restarted-replica-rule). Those partitions have no majority, and
-the contract counts from its return. Whether the old check failed depended on the source's restart: with one of about 4 s, a run passed with a longest delay of 4.8 s.
+P4 counts from its return. Whether the old check failed depended on the source's restart: with one of about 4 s, a run passed with a longest delay of 4.8 s.
 
 The source now stays down for 10 s, so the case always arises. Meanwhile, the scenario writes to every partition, and notes those that do not answer within 6 s. Only their
 deadlines move, to the moment at which the source accepts connections, so its log replay and the elections count. Their number

@@ -44,3 +44,20 @@ None of their 8.1 million acknowledged writes violated P1, P2, P3 or P5, and `ve
 missed P4, with delays of up to 32 s; a site took 32 to 38 s from its power loss until all its nodes were ready.
 
 [Scaling](../docs/scaling.md) has a rolling upgrade and power loss at a higher rate, and node kills and link cuts on larger clusters.
+
+## Simulator seeds
+
+### Release 0.3.0 and earlier
+
+These kinds of seed failed, each about once in 5,000 or less:
+
+| Failure | Seeds | Cause |
+|---|---|---|
+| `a planned handover made a node unready`, or `a leadership moved without a cause` | `OVERLOAD` | A burst deposes a very slow leader. Last seen before the reads of one poll were limited |
+| `a partition is busy`, with `DATA_DAMAGED` and `lastIndex=0` | Faults during the first boot | The only log with the first entry is damaged (`DamagedFirstEntryTest`) |
+
+| Command | Commit | Failed |
+|---|---|--:|
+| `bin/simulate --seed 34000000 --count 100000` | 0134858e | 9. Three repeated a snapshot, and two were errors of a checker and of the workload; those five now pass. Three are of the kinds above. In 34038313, a version was issued twice after a restore |
+| `bin/simulate --seed 35000000 --count 9000` | 8abb7cf8 | 1. In 35002856, a large entry delays a handover, as above |
+| `bin/simulate --seed 9600000 --count 16 --nodes-per-site 48` | 56cf2b7 | 0 |
