@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.couchbase.client.dcp.highlevel.SnapshotMarker;
 import com.couchbase.client.dcp.highlevel.StreamOffset;
+import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +65,19 @@ class CopiedOffsetsTest {
         assertThat(restarted.recordSafeSwitch(950)).isEqualTo(70);
         assertThat(restarted.limitTimestamp(990, 4)).isEqualTo(74);
         assertThat(restarted.limitTimestamp(60, 5)).isEqualTo(60);
+    }
+
+    @Test
+    @ExpectedFailure(messagePattern = "timestamp after the rollback")
+    void datesWriteAfterRollbackAboveEarlierCopyAlthoughItsSequenceIsLower() {
+        var _ = offsets.recordSafeSwitch(70);
+        long earlierTimestamp = offsets.limitTimestamp(1_000_000_000, 200);
+
+        offsets.recordRollback(3);
+
+        assertThat(saveAndReload().limitTimestamp(2_000_000_000, 10))
+                .as("timestamp after the rollback")
+                .isGreaterThan(earlierTimestamp);
     }
 
     @ParameterizedTest
