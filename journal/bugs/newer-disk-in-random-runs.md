@@ -43,3 +43,14 @@ The site is restored and serves on A, B and C. Then B loses its disk, and C's is
 
 The disks are the same in both histories. Electing A would lose the write of the second without an operator's consent, while the
 replaced disk still holds it. Two of three disks are gone, so the group blocks until one returns or `cluster recover` runs.
+
+## A newer disk whose log has lost its end
+
+In seed 47000468, damage cut the returning disk's log at index 11, while its engine had applied 13. Fork detection compared only the log's committed
+entries, and the stored commit position was no longer in the log. The replica replaced its entries, kept its state, and added the other
+branch's header differences to it. As leader it then offered a negative sequence, and both sites restarted their merge for ever.
+
+A replica now keeps a commit position that its log has lost, also across restarts. An entry of a higher term at an index that both that position
+and the engine cover shows a fork. Entries that the engine applied beyond the stored position still prove nothing.
+
+**Test.** `ForkedGroupTest.rebuildsNewerDiskThatHasLostEndOfLog` and `salvagesNoReplicaThatHasLostEndOfLogWithoutFork`.

@@ -84,7 +84,8 @@ final class ForkDetector {
     private boolean contradictsMessage(Message.FromLeader message) {
         if (message instanceof Message.Append append) {
             long index = append.previous().index();
-            long overlapCount = Math.min(append.entries().size(), replica.getLastCommittedLogIndex() - index);
+            long knownIndex = Math.max(replica.getLastCommittedLogIndex(), replica.getAppliedIndex());
+            long overlapCount = Math.min(append.entries().size(), knownIndex - index);
             for (int offset = 0; offset < overlapCount; offset++) {
                 if (contradictsEntry(append.entries().get(offset).term(), index + offset + 1)) {
                     return true;
@@ -147,6 +148,7 @@ final class ForkDetector {
     private boolean contradictsEntry(long term, long index) {
         long nearestIndex = Math.clamp(index, log.getBaseIndex(), replica.getLastCommittedLogIndex());
         int termOrder = Long.compare(term, log.getPosition(nearestIndex).term());
-        return termOrder != 0 && termOrder != Long.compare(index, nearestIndex);
+        return (termOrder != 0 && termOrder != Long.compare(index, nearestIndex))
+                || replica.hasAppliedEarlierTerm(term, index);
     }
 }

@@ -40,6 +40,9 @@ final class Replica {
     /** The local log was applied or known to be committed up to here at the boot, when {@link #commitIndex} starts lower. */
     private long bootAppliedIndex;
 
+    /** The stored commit position, if damage has taken it from the log. The state machine may have applied its entries. */
+    private @Nullable LogPosition lostCommit;
+
     /** Why only a snapshot can advance the state machine. The log stays, so the replica still votes and acknowledges. */
     private @Nullable String damage;
 
@@ -71,6 +74,7 @@ final class Replica {
         this.admittedProcesses = state.admittedProcesses();
         this.bootAppliedIndex =
                 log.hasEntry(state.localCommit()) ? state.localCommit().index() : 0;
+        this.lostCommit = state.localCommit().index() > log.getLastIndex() ? state.localCommit() : null;
         if (shard.logStore.isLogEndUncertain(groupId)) {
             damagedLogEnd = isInitialized ? shard.logStore.getLastKnownPosition(groupId) : damagedLogEnd;
             isInitialized = false;
@@ -116,6 +120,14 @@ final class Replica {
     /** Returns the last index of the local log that a leader or the engine has shown to be committed. */
     long getLastCommittedLogIndex() {
         return Math.max(commitIndex, Math.min(bootAppliedIndex, log.getLastIndex()));
+    }
+
+    /** Returns whether the state machine has applied, at {@code index}, a lost entry with a term below {@code entryTerm}. */
+    boolean hasAppliedEarlierTerm(long entryTerm, long index) {
+        return lostCommit != null
+                && index <= Math.min(lostCommit.index(), appliedIndex)
+                && entryTerm > lostCommit.term()
+                && RecoveryEpochs.isSameEpoch(entryTerm, lostCommit.term());
     }
 
     long getAppliedIndex() {
@@ -567,6 +579,7 @@ final class Replica {
         forgetDamagedLogEnd();
         commitIndex = base.index();
         bootAppliedIndex = 0;
+        lostCommit = null;
         appliedIndex = base.index();
         setMemberships(memberships.retainPending(this::isInLog));
     }
@@ -710,6 +723,14 @@ final class Replica {
         }
     }
 
+    private LogPosition getLocalCommit() {
+        return lostCommit != null
+                        && lostCommit.index() > log.getLastIndex()
+                        && appliedIndex > getLastCommittedLogIndex()
+                ? lostCommit
+                : log.getPosition(Math.clamp(getLastCommittedLogIndex(), log.getBaseIndex(), log.getLastIndex()));
+    }
+
     private void writeState() {
         var state = new PersistentState(
                 historyId,
@@ -721,7 +742,7 @@ final class Replica {
                 damagedLogEnd,
                 savedTermStarts,
                 admittedProcesses,
-                log.getPosition(Math.clamp(getLastCommittedLogIndex(), log.getBaseIndex(), log.getLastIndex())));
+                getLocalCommit());
         shard.logStore.putState(groupId, state.encode());
         shard.durability.recordWrite();
     }

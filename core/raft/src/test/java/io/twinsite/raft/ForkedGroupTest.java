@@ -134,6 +134,45 @@ class ForkedGroupTest {
         assertValueSurvivesReturnOfProcess(original, value);
     }
 
+    /** Only the engine and the stored commit position show the other branch. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "2, 0", "0, 1", "2, 1"})
+    void rebuildsNewerDiskThatHasLostEndOfLog(int retainedEntryCount, int restartCount) {
+        commitAndFlush(1);
+        List<Disk> copies = copyInitialDisks();
+        long sharedIndex = cluster.getStatus(3, GROUP).lastIndex();
+        Disk abandonedDisk = copyDiskWithStoredCommit();
+        abandonedDisk.logStore().loseEntriesAfter(GROUP, sharedIndex + retainedEntryCount);
+        restartNodes(initialNodes, copies);
+        cluster.invariants.clearHistory();
+        commitAndFlush(20);
+        for (int count = 0; count < restartCount; count++) {
+            cluster.network.isolateNode(3);
+            restartNodes(List.of(cluster.getNode(3)), List.of(abandonedDisk));
+            cluster.loop.advanceTime(1_000);
+            abandonedDisk = cluster.getNode(3).copyDisk();
+            cluster.getNode(3).killProcess();
+            cluster.network.healLinks();
+        }
+
+        returnAbandonedDisk(abandonedDisk);
+
+        assertThat(cluster.getEventCount("salvage started")).isOne();
+    }
+
+    @Test
+    void salvagesNoReplicaThatHasLostEndOfLogWithoutFork() {
+        commitAndFlush(1);
+        long sharedIndex = cluster.getStatus(3, GROUP).lastIndex();
+        Disk disk = copyDiskWithStoredCommit();
+        disk.logStore().loseEntriesAfter(GROUP, sharedIndex);
+        restartRepeatedly(2);
+
+        returnAbandonedDisk(disk);
+
+        assertThat(cluster.getEventCount("salvage started")).isZero();
+    }
+
     @Test
     void salvagesReplacedReplicasAfterManyTermsOfOtherBranch() {
         assertSalvageAfterRestarts(20);
@@ -512,6 +551,12 @@ class ForkedGroupTest {
     private Disk extendAbandonedBranch() {
         restartNodes(initialNodes, copyInitialDisks());
         commitAndFlush(10);
+        return cluster.getNode(3).copyDisk();
+    }
+
+    private Disk copyDiskWithStoredCommit() {
+        var _ = extendAbandonedBranch();
+        cluster.loop.advanceTime(1_000);
         return cluster.getNode(3).copyDisk();
     }
 

@@ -142,6 +142,16 @@ final class SimulatedLogStore implements RaftLogStore {
         markDurable(submitBatch());
     }
 
+    /** Makes a stopped node's store lose the entries after {@code lastIndex}, and keep its state record. */
+    void loseEntriesAfter(int groupId, long lastIndex) {
+        addWrite(
+                groupId,
+                image -> image.entries
+                        .subList(image.getOffset(lastIndex) + 1, image.entries.size())
+                        .clear());
+        damageLogEnd(groupId);
+    }
+
     /** Makes an entry of a stopped node's store unreadable. */
     void damageEntry(int groupId, long index) {
         addWrite(groupId, image -> image.damagedEntries.add(image.entries.get(image.getOffset(index))));
