@@ -13,3 +13,11 @@
 **Still open, and no fix exists,** if the link is down or the other site rebooted too. Take a lock with 29 s left. In one run the power is off for 40 s; in another it is off for 2 s, and the wall clocks step by 38 s. The restarted nodes see the same disks and clocks in both. The first requires an expiry within 10 s, and the second forbids one for 27 s. We keep the lock, because an early expiry refuses the holder's scan. The same happens if only the chosen node is gone, or the link was down for minutes before the grant.
 
 **Tests.** `SiteOutageTest.appliesDeferredWriteIfLockExpiredDuringPowerLoss`, `keepsLockForItsDurationIfAllClocksStepDuringPowerLoss`, `LockExpiryTest.logsReadingsDuringLeadershipsShorterThanTheInterval`. `appliesDeferredWriteIfLockExpiredDuringPowerLossWithoutLink` is expected to fail.
+
+## Reboots without a majority
+
+In simulator seed 47003772, a partition had no majority for 13 s, during which each replica restarted, as did four of the other site's five nodes.
+Its lock was extended by those 13 s, like after a power loss. That is not fixed.
+
+`LockDeadline` is meant to count no time without a quorum, but reported this: at each lock request it took the lock's remaining time from a surviving
+replica, whose clock was running. It now does so only with a quorum (`LockDeadlineTest.countsNoTimeWithoutQuorumThatOnlySurvivorHasObserved`).
