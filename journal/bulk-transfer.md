@@ -76,6 +76,15 @@ the disk is idle, 160 for the segments, and the rest for the index and the commi
 
 They were not timed apart. `benchmarks/rebuild.sh` measures them together; on a machine with a load average of 65 to 110 single runs without load gave 203 MB/s before and 164 after. Other jobs shared its disk, so that decides nothing.
 
+On an idle machine, `rebuild.sh --duration 60` then gave these figures for a3cfbe69 and 22c51b26, alternating:
+
+| | 0.3.0 | 0.4.0 | Ratio of the medians |
+|---|--:|--:|--:|
+| Without load, MB/s | 70, 75, 71 | 386, 345, 389 | 5.4, or 5.1 per document |
+| Ready after, s | 20.5, 20.1, 20.7 | 7.2, 7.7, 6.7 | |
+| The sources' CPU, s | 51, 53, 52 | 17, 19, 17 | |
+| Under load, one run, MB/s | 79 | 337 | 4.3 |
+
 A fifth of the receiving shards' time is in the first read and write of each index slot, probably page faults. Touching a partition's index when it is sized would halve the faults, but stop a shard for about 60 ms per
 partition of 1.5 million documents, by estimate. It was not built.
 

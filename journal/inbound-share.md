@@ -43,6 +43,9 @@ The last four rows had 25,601, 10,205, 21,273 and 0 refusals, which the client r
 from its limit, which led to the followers' wait. The lag now grows while losers arrive faster than
 RocksDB takes them, as P5 forbids slowing the other site's clients.
 
+One run of `same-keys` on an idle machine, at 22c51b26 and so before the followers' wait, missed all three of its limits: 27,078 refusals, a longest write
+of 2.8 s, and 2.07 times the CPU time.
+
 `InboundPressureTest` stalls a site's flushes while the other site fills its engines. Without the share, local writes get no answer until the flush ends.
 
 ## The CPU time of a conflict
