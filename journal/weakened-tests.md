@@ -138,6 +138,7 @@ A model that wrote none of the changes read the whole difference from release 0.
 | `SnapshotRateTest`'s faster disk | The original disk is back. The follower must catch up with one import, within 2 s of the time that reading the state takes. No test bounds the time of a real rebuild; `bench --scenario transfer` measures it |
 | `Linearizability` and `BELOW_PURGE_FLOOR` | A site must have streamed a purge marker in that partition at or above the write's timestamp. The seeded bug `needless-purge-floor-refusal` shows that the check can fail. It does not apply after a disaster, whose merge raises the floor |
 | `MessageExchangeTest.acknowledgesOnlyAfterSync` was unchanged, but passed with its seeded bug: an acknowledgement now waits for the next frame | The test makes the follower send a frame before the sync |
+| `bench` times a local write behind a lock by [its node's reports](lock-deadline-evidence.md) | The bounds are sound, and an unconfirmed write still fails a run. But a node that left a request unread in its socket would now pass. The two audits still time such writes at the client |
 
 | As strict | Reason |
 |---|---|
@@ -146,6 +147,8 @@ A model that wrote none of the changes read the whole difference from release 0.
 | `EncodingTest` | `EncodedDocument` is deleted. `RecordTest` checks its replacement against the decoded form, and at every truncation and flipped bit |
 | `PartitionHost` | It has no assertion that changed. It lost its emulation of release 0.1.1 and of cluster versions 1 and 2, which cannot be peers now |
 | `removed_node_before_upgrade.py` | It needed two releases in one site. `RemovedNodeSalvageIT` checks the same salvage on one release |
+| `transfer` exempts the partitions that have no leader while their source is down | The contract counts from the majority's return. Their number is bounded, and the exemption ends before the source's log replay |
+| `WinnerContentTest` flushes the engine before the last copies of large winners | The stream now waits for that flush by design. All 32 records are still required, and a new case requires them without a flush behind locks |
 | `RocksDamageIT` kills a node only while all its files have parity | It hides no bug. The test always required that, but checked it too early. A table gets [its parity](../docs/storage.md#parity) after it is written, or after the next start. Damage in between costs one more repair, which the test's files without parity exercise |
 
 The data fixtures' tests would have failed from 2027-01-11 on, when the oldest archive's tombstone passed the default retention of
