@@ -139,6 +139,7 @@ A model that wrote none of the changes read the whole difference from release 0.
 | `Linearizability` and `BELOW_PURGE_FLOOR` | A site must have streamed a purge marker in that partition at or above the write's timestamp. The seeded bug `needless-purge-floor-refusal` shows that the check can fail. It does not apply after a disaster, whose merge raises the floor |
 | `MessageExchangeTest.acknowledgesOnlyAfterSync` was unchanged, but passed with its seeded bug: an acknowledgement now waits for the next frame | The test makes the follower send a frame before the sync |
 | `bench` times a local write behind a lock by [its node's reports](lock-deadline-evidence.md) | The bounds are sound, and an unconfirmed write still fails a run. But a node that left a request unread in its socket would now pass. The two audits still time such writes at the client |
+| `PlannedHandovers` accepts an unready node while waiting frames of its own site pause a slowed shard | [That pause is a failure](bugs/large-entry-paused-slow-followers.md), and needs the simulator's slowdown. A test shows that the checker still fails after it. Many small frames now count too, so a handover that floods a slowed peer would pass |
 
 | As strict | Reason |
 |---|---|
@@ -147,9 +148,8 @@ A model that wrote none of the changes read the whole difference from release 0.
 | `EncodingTest` | `EncodedDocument` is deleted. `RecordTest` checks its replacement against the decoded form, and at every truncation and flipped bit |
 | `PartitionHost` | It has no assertion that changed. It lost its emulation of release 0.1.1 and of cluster versions 1 and 2, which cannot be peers now |
 | `removed_node_before_upgrade.py` | It needed two releases in one site. `RemovedNodeSalvageIT` checks the same salvage on one release |
-| `transfer` exempts the partitions that have no leader while their source is down | The contract counts from the majority's return. Their number is bounded, and the exemption ends before the source's log replay |
+| `transfer` exempts the partitions that cannot commit a write while their source is down | The contract counts from the majority's return. Their number is bounded, and the exemption ends before the source's log replay |
 | `WinnerContentTest` flushes the engine before the last copies of large winners | The stream now waits for that flush by design. All 32 records are still required, and a new case requires them without a flush behind locks |
-| `PlannedHandovers` accepts an unready node while one frame pauses a slowed shard | [That pause is a failure](bugs/large-entry-paused-slow-followers.md), and needs the simulator's slowdown. A test shows that the checker still fails after it |
 | `RangeDeletionTest` waits for each range's own compaction | It has the same bounds, and now also applies one to the first range |
 | `FullDiskTest` stores twice as much before its sparse deletes | The garbage is still a third. In the smaller case it could be less than the margin at which writes resume, so a correct node failed |
 | `RocksDamageIT` kills a node only while all its files have parity | It hides no bug. The test always required that, but checked it too early. A table gets [its parity](../docs/storage.md#parity) after it is written, or after the next start. Damage in between costs one more repair, which the test's files without parity exercise |
