@@ -1,5 +1,7 @@
 # Where the time goes at full size, on the way to 0.4.0
 
+The [second run](full-size-release.md) has the figures of the release.
+
 **Questions, written before the run.** The data path, the store, the transfers and the admission have all been replaced since [0.3.0's run](full-size-0.3.0.md).
 
 1. Do 2 x 48 nodes with 400 million documents carry 300,000 and 600,000 writes/s per site without a failed request, and how far is their latency from the floor?

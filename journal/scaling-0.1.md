@@ -196,3 +196,8 @@ There was one client, without batches.
 | Restart after a kill | 19-23 s |
 | Rebuild of a wiped node, without load | 265 s |
 | `verify` after the rebuild | 28 min |
+
+## Release 0.2.0 on 2 x 12
+
+At 100,000 writes/s per site on 1.3 million documents, through a kill and a restart, writes took 29 ms at p50 and 171 at p99, the lag's p99 was 274 ms, and the kill left 2,089 unknown outcomes.
+With 8,192 writes in flight, a site took 160,000 writes/s at 111 µs of CPU each, or 176,000 at 101 µs with `replica_layout` `disjoint`.
