@@ -24,3 +24,11 @@ it must rise. Evidence would have to reach the other site before the import is a
 `casFloor`, as a purge does.
 
 **Test.** `ReusedIdentifierTest`.
+
+## One clock reading before and after a restore
+
+Simulator seed 48012976 fails with "a deleted document was revived", although no document was deleted. It restores a site in 30 ms, under a wall clock
+that ticks every 250 ms, so a new write got the version of a forgotten one. The merge kept the forgotten write and recorded the new one, and the checker saw
+one version twice. A real restore outlasts a tick, so it needs a clock that returns to the exact reading. It is not fixed, and the checker is unchanged.
+
+**Test.** `ReusedIdentifierTest.issuesNoForgottenVersionIfWallClockRepeatsItsReadingAfterRestore`, which is expected to fail.

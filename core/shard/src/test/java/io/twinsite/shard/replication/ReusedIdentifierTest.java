@@ -321,6 +321,27 @@ class ReusedIdentifierTest {
         assertUniqueVersions();
     }
 
+    /** The first write of a document takes the wall clock's reading, so it has no gap. */
+    @Test
+    @ExpectedFailure(messagePattern = "Found duplicate")
+    void issuesNoForgottenVersionIfWallClockRepeatsItsReadingAfterRestore() {
+        pair.waitUntilConverged();
+        var backup = restored.createBackup();
+        pair.advanceTime(Duration.ofSeconds(1));
+        long writeNanos = pair.nowNanos;
+        restored.writeDocument("pallet", "forgotten");
+        pair.advanceTime(Duration.ofMillis(500));
+
+        pair.setLinkStalled(true);
+        restored.restoreBackup(backup);
+        restored.clockOffsetNanos = writeNanos - pair.nowNanos;
+        restored.writeDocument("pallet", "new");
+        pair.waitUntilConverged();
+
+        assertThat(pair.describeConflicts()).containsExactly("RECOVERY new");
+        assertUniqueVersions();
+    }
+
     /** Only the CAS has skipped, as it does in an import under a wrong clock. */
     @Test
     @ExpectedFailure(messagePattern = "Found duplicate")
