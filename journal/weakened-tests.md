@@ -148,7 +148,7 @@ A model that wrote none of the changes read the whole difference from release 0.
 | `EncodingTest` | `EncodedDocument` is deleted. `RecordTest` checks its replacement against the decoded form, and at every truncation and flipped bit |
 | `PartitionHost` | It has no assertion that changed. It lost its emulation of release 0.1.1 and of cluster versions 1 and 2, which cannot be peers now |
 | `removed_node_before_upgrade.py` | It needed two releases in one site. `RemovedNodeSalvageIT` checks the same salvage on one release |
-| `transfer` exempts the partitions that cannot commit a write while their source is down | The contract counts from the majority's return. Their number is bounded, and the exemption ends before the source's log replay |
+| `transfer` exempts the partitions that cannot commit a write while their source is down | P4 counts from the majority's return. Their number is bounded, and the exemption ends before the source's log replay |
 | `WinnerContentTest` flushes the engine before the last copies of large winners | The stream now waits for that flush by design. All 32 records are still required, and a new case requires them without a flush behind locks |
 | `RangeDeletionTest` waits for each range's own compaction | It has the same bounds, and now also applies one to the first range |
 | `FullDiskTest` stores twice as much before its sparse deletes | The garbage is still a third. In the smaller case it could be less than the margin at which writes resume, so a correct node failed |
