@@ -175,8 +175,8 @@ final class ChangeCopier implements DatabaseChangeListener {
                 change.getCollection().scope().name(), change.getCollection().name());
         Key key = Key.of(collection, change.getKey());
         long sourceTimestamp = SourceTimestamps.selectTimestamp(change);
-        long timestamp =
-                offsets.limitTimestamp(sourceTimestamp, change.getOffset().getSeqno());
+        long timestamp = offsets.limitTimestamp(
+                sourceTimestamp, change.getVbucket(), change.getOffset().getSeqno());
         if (!(change instanceof Mutation mutation)) {
             return KvRequest.ofMigration(key, null, timestamp);
         }

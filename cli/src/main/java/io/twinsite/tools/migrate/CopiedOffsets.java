@@ -3,24 +3,25 @@ package io.twinsite.tools.migrate;
 import com.couchbase.client.dcp.highlevel.StreamOffset;
 import io.twinsite.tools.migrate.MigrationCheckpoint.Offset;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** Tracks up to where each source partition is copied, although copies complete in any order. Thread-safe. */
 final class CopiedOffsets {
+    /** Exceeds the changes of one partition that a killed run can have copied after its last checkpoint. */
+    private static final long UNSAVED_SEQUENCE_MARGIN = 1 << 20;
+
     private final String sourceBucket;
     private final Map<Integer, PartitionState> partitions = new HashMap<>();
-    private final Set<Integer> rolledBackPartitions;
+    private final Map<Integer, Long> sequenceBases;
     private long highestTimestamp;
     private long switchTimestamp;
 
     private static final class PartitionState {
-        final Queue<PendingChange> pendingChanges = new ArrayDeque<>();
+        final Deque<PendingChange> pendingChanges = new ArrayDeque<>();
         StreamOffset copiedOffset = StreamOffset.ZERO;
     }
 
@@ -37,7 +38,7 @@ final class CopiedOffsets {
         sourceBucket = checkpoint.sourceBucket();
         highestTimestamp = checkpoint.highestTimestamp();
         switchTimestamp = checkpoint.switchTimestamp();
-        rolledBackPartitions = new TreeSet<>(checkpoint.rolledBackPartitions());
+        sequenceBases = new TreeMap<>(checkpoint.sequenceBases());
         checkpoint.offsets().forEach((partition, offset) -> getState(partition).copiedOffset = offset.toStreamOffset());
     }
 
@@ -52,11 +53,11 @@ final class CopiedOffsets {
     /**
      * Returns the timestamp of a change's copy. Once a safe switch has been reported, applications may write at the target,
      * so later changes are dated just after the source's last activity before it. The sequence keeps them in order, and
-     * dates a replay like the original.
+     * dates a replay like the original. A rollback reuses sequences, so they then count from the partition's base.
      */
-    synchronized long limitTimestamp(long sourceTimestamp, long sequence) {
+    synchronized long limitTimestamp(long sourceTimestamp, int partition, long sequence) {
         if (switchTimestamp != MigrationCheckpoint.NO_SWITCH) {
-            return Math.min(sourceTimestamp, switchTimestamp + sequence);
+            return Math.min(sourceTimestamp, switchTimestamp + sequenceBases.getOrDefault(partition, 0L) + sequence);
         }
         highestTimestamp = Math.max(highestTimestamp, sourceTimestamp);
         return sourceTimestamp;
@@ -72,12 +73,15 @@ final class CopiedOffsets {
 
     /** Forgets the partition's offset and its pending changes. */
     synchronized void recordRollback(int partition) {
+        PartitionState state = getState(partition);
+        StreamOffset lastOffset =
+                state.pendingChanges.isEmpty() ? state.copiedOffset : state.pendingChanges.getLast().offset;
+        sequenceBases.merge(partition, lastOffset.getSeqno() + UNSAVED_SEQUENCE_MARGIN, Long::sum);
         partitions.remove(partition);
-        rolledBackPartitions.add(partition);
     }
 
     synchronized List<Integer> getRolledBackPartitions() {
-        return List.copyOf(rolledBackPartitions);
+        return List.copyOf(sequenceBases.keySet());
     }
 
     synchronized StreamOffset getOffset(int partition) {
@@ -99,7 +103,7 @@ final class CopiedOffsets {
                 MigrationCheckpoint.FORMAT_VERSION,
                 sourceBucket,
                 offsets,
-                getRolledBackPartitions(),
+                new TreeMap<>(sequenceBases),
                 List.of(),
                 highestTimestamp,
                 switchTimestamp);

@@ -19,6 +19,7 @@ import java.util.Objects;
  * The state from which a migration resumes. Every change up to {@code offsets} is committed at the target.
  *
  * @param offsets by source partition; the others start at their beginning
+ * @param sequenceBases by partition that has rolled back, a bound on the sequences that its earlier histories used
  * @param targetCursors positions in the target's change feed that follow those commits
  * @param highestTimestamp the highest timestamp of a copy before the switch
  * @param switchTimestamp follows the copies, and precedes the applications' writes, of the first safe switch
@@ -27,7 +28,7 @@ record MigrationCheckpoint(
         int formatVersion,
         String sourceBucket,
         Map<Integer, Offset> offsets,
-        List<Integer> rolledBackPartitions,
+        Map<Integer, Long> sequenceBases,
         List<String> targetCursors,
         @DecimalString long highestTimestamp,
         @DecimalString long switchTimestamp) {
@@ -52,7 +53,7 @@ record MigrationCheckpoint(
     /** Returns an empty checkpoint if there is no file. Throws for any other content, so that the file is not overwritten. */
     static MigrationCheckpoint readFile(Path file, String sourceBucket) {
         if (!Files.exists(file)) {
-            return new MigrationCheckpoint(FORMAT_VERSION, sourceBucket, Map.of(), List.of(), List.of(), 0, NO_SWITCH);
+            return new MigrationCheckpoint(FORMAT_VERSION, sourceBucket, Map.of(), Map.of(), List.of(), 0, NO_SWITCH);
         }
         String message = "not a migration's checkpoint for source_bucket=%s; delete it to start again: file=%s"
                 .formatted(sourceBucket, file);
@@ -71,12 +72,12 @@ record MigrationCheckpoint(
 
     MigrationCheckpoint withTargetCursors(List<String> cursors) {
         return new MigrationCheckpoint(
-                formatVersion, sourceBucket, offsets, rolledBackPartitions, cursors, highestTimestamp, switchTimestamp);
+                formatVersion, sourceBucket, offsets, sequenceBases, cursors, highestTimestamp, switchTimestamp);
     }
 
     MigrationCheckpoint withSwitchTimestamp(long timestamp) {
         return new MigrationCheckpoint(
-                formatVersion, sourceBucket, offsets, rolledBackPartitions, targetCursors, highestTimestamp, timestamp);
+                formatVersion, sourceBucket, offsets, sequenceBases, targetCursors, highestTimestamp, timestamp);
     }
 
     /** Returns whether this checkpoint is past the end of a partition, so that the source has lost changes. */
@@ -102,7 +103,7 @@ record MigrationCheckpoint(
                                 && offset.snapshotStart() <= offset.sequence()
                                 && offset.sequence() <= offset.snapshotEnd())
                 && targetCursors != null
-                && rolledBackPartitions != null
-                && rolledBackPartitions.stream().allMatch(Objects::nonNull);
+                && sequenceBases != null
+                && sequenceBases.values().stream().allMatch(Objects::nonNull);
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.couchbase.client.dcp.highlevel.SnapshotMarker;
 import com.couchbase.client.dcp.highlevel.StreamOffset;
-import io.twinsite.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +22,7 @@ class CopiedOffsetsTest {
             MigrationCheckpoint.FORMAT_VERSION,
             BUCKET,
             Map.of(),
-            List.of(),
+            Map.of(),
             List.of(),
             0,
             MigrationCheckpoint.NO_SWITCH));
@@ -50,34 +49,47 @@ class CopiedOffsetsTest {
         forgotten.run();
 
         assertThat(offsets.getOffset(3)).isEqualTo(StreamOffset.ZERO);
-        assertThat(saveAndReload().createCheckpoint().rolledBackPartitions()).containsExactly(3);
+        assertThat(saveAndReload().getRolledBackPartitions()).containsExactly(3);
     }
 
     @Test
     void datesLaterChangesJustAfterFirstSafeSwitchInOrderOfSequences() {
-        assertThat(offsets.limitTimestamp(70, 1)).isEqualTo(70);
-        assertThat(offsets.limitTimestamp(50, 2)).isEqualTo(50);
+        assertThat(offsets.limitTimestamp(70, 3, 1)).isEqualTo(70);
+        assertThat(offsets.limitTimestamp(50, 3, 2)).isEqualTo(50);
         assertThat(offsets.recordSafeSwitch(65)).isEqualTo(70);
 
         CopiedOffsets restarted = saveAndReload();
 
-        assertThat(restarted.limitTimestamp(900, 3)).isEqualTo(73);
+        assertThat(restarted.limitTimestamp(900, 3, 3)).isEqualTo(73);
         assertThat(restarted.recordSafeSwitch(950)).isEqualTo(70);
-        assertThat(restarted.limitTimestamp(990, 4)).isEqualTo(74);
-        assertThat(restarted.limitTimestamp(60, 5)).isEqualTo(60);
+        assertThat(restarted.limitTimestamp(990, 3, 4)).isEqualTo(74);
+        assertThat(restarted.limitTimestamp(60, 3, 5)).isEqualTo(60);
     }
 
     @Test
-    @ExpectedFailure(messagePattern = "timestamp after the rollback")
     void datesWriteAfterRollbackAboveEarlierCopyAlthoughItsSequenceIsLower() {
         var _ = offsets.recordSafeSwitch(70);
-        long earlierTimestamp = offsets.limitTimestamp(1_000_000_000, 200);
+        long earlierTimestamp = offsets.limitTimestamp(1_000_000_000, 3, 200);
 
         offsets.recordRollback(3);
 
-        assertThat(saveAndReload().limitTimestamp(2_000_000_000, 10))
+        assertThat(saveAndReload().limitTimestamp(2_000_000_000, 3, 10))
                 .as("timestamp after the rollback")
                 .isGreaterThan(earlierTimestamp);
+    }
+
+    @Test
+    void raisesOnlyRolledBackPartitionAboveItsPendingChangesAtEachRollback() {
+        var _ = offsets.recordSafeSwitch(70);
+        for (int rollbackCount = 0; rollbackCount < 2; rollbackCount++) {
+            var _ = offsets.addChange(3, new StreamOffset(-7, 50_000_000, new SnapshotMarker(0, 50_000_000), 2));
+            long earlierTimestamp = offsets.limitTimestamp(Long.MAX_VALUE, 3, 50_000_000);
+
+            offsets.recordRollback(3);
+
+            assertThat(saveAndReload().limitTimestamp(Long.MAX_VALUE, 3, 1)).isGreaterThan(earlierTimestamp);
+        }
+        assertThat(offsets.limitTimestamp(Long.MAX_VALUE, 4, 1)).isEqualTo(71);
     }
 
     @ParameterizedTest
@@ -86,7 +98,7 @@ class CopiedOffsetsTest {
                 "",
                 "null",
                 "{\"username\":\"admin\"}",
-                "{\"format_version\":2,\"source_bucket\":\"orders\",\"offsets\":{},\"rolled_back_partitions\":[],\"target_cursors\":[]}"
+                "{\"format_version\":2,\"source_bucket\":\"orders\",\"offsets\":{},\"sequence_bases\":{},\"target_cursors\":[]}"
             })
     void refusesOtherFile(String text) throws IOException {
         Path file = Files.writeString(directory.resolve("other.json"), text);
