@@ -1,7 +1,7 @@
 /** @import { Site } from "../history.js" */
 import { execFile } from "node:child_process";
-import { readFileSync } from "node:fs";
-import { rename, rm } from "node:fs/promises";
+import { existsSync, readFileSync } from "node:fs";
+import { readdir, rename, rm } from "node:fs/promises";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -85,12 +85,16 @@ export class Cluster {
     return new HttpClient(this.getEndpoint("east", "monitor")).getJson(path);
   }
 
-  /** @param {RegExp} expected Is matched against the status's alerts as JSON. */
-  async waitForAlerts(expected) {
+  /**
+   * @param {RegExp} expected Is matched against the status's alerts as JSON.
+   * @param {() => Promise<unknown>} [beforeRead] Runs before each read of the status.
+   */
+  async waitForAlerts(expected, beforeRead) {
     const deadline = performance.now() + STATUS_TIMEOUT_MILLIS;
     let alerts;
     do {
       await sleep(STATUS_INTERVAL_MILLIS);
+      await beforeRead?.();
       alerts = await this.readStatus().then((status) => formatAlerts(status.alerts), String);
       if (performance.now() > deadline) {
         throw new Error(`timed out waiting for the status: expected=${expected}, alerts=${alerts}`);
@@ -152,6 +156,18 @@ export class Cluster {
   async restoreDisks(nodeNames) {
     await this.wipeDisks(nodeNames);
     await Promise.all(this.#getDataDirectories(nodeNames).map((path) => rename(`${path}.copy`, path)));
+  }
+
+  /**
+   * Deletes the readable copies of salvaged writes. `writes_salvaged` then ends once the pending files are reinserted.
+   * @param {string[]} nodeNames
+   */
+  async deleteSalvageCopies(nodeNames) {
+    const directories = this.#getDataDirectories(nodeNames).map((path) => join(path, "salvage"));
+    for (const directory of directories.filter((path) => existsSync(path))) {
+      const names = (await readdir(directory)).filter((name) => /^partition-.*\.ndjson\.gz$/.test(name));
+      await Promise.all(names.map((name) => rm(join(directory, name))));
+    }
   }
 
   /** @param {string[]} nodeNames */

@@ -33,6 +33,7 @@ export async function loseTwoDisks(recorder) {
     await crashNodes(cluster, lostNodes, () => cluster.wipeDisks(lostNodes));
     await cluster.runNodeCommand("resume", [survivor]);
     await recoverSite(recorder, site);
+    await waitForSalvage(recorder, site);
   });
 }
 
@@ -47,6 +48,7 @@ export async function loseTwoNodes(recorder) {
   await recorder.recordFault(`kill ${lostNodes} and recover`, site, async () => {
     await recorder.stopClients(site);
     await crashNodes(cluster, lostNodes, () => recoverSite(recorder, site).then(() => sleep(2 * STEP_MILLIS)));
+    await waitForSalvage(recorder, site);
   });
 }
 
@@ -110,6 +112,15 @@ async function recoverSite(recorder, site) {
   await recorder.cluster.waitForAlerts(/partition_blocked/);
   await recorder.cluster.runCommand(`cluster recover --site ${site} --yes --single-copy`);
   await restartClients(recorder, site);
+}
+
+/**
+ * Follows the runbook for `writes_salvaged`, which fires if a discarded replica held an unshipped write.
+ * @param {Recorder} recorder
+ * @param {Site} site The site that was recovered.
+ */
+function waitForSalvage({ cluster }, site) {
+  return cluster.waitForAlerts(NO_ALERTS, () => cluster.deleteSalvageCopies(listNodeNames(site)));
 }
 
 /**
