@@ -114,6 +114,7 @@ To learn the design, start with [version metadata](version-metadata.md), [consen
 - [Do the scenarios catch the customer's three failures?](customer-failures.md)
 - [Tests that were changed after they failed](weakened-tests.md)
 - [Evidence for a lock's deadline](lock-deadline-evidence.md)
+- [The independent check of release 0.4.0](independent-check-0.4.0.md)
 
 ## Measurements
 
