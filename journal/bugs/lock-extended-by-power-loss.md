@@ -19,5 +19,5 @@
 In simulator seed 47003772, a partition had no majority for 13 s, during which each replica restarted, as did four of the other site's five nodes.
 Its lock was extended by those 13 s, like after a power loss. That is not fixed.
 
-`LockDeadline` is meant to count no time without a quorum, but reported this: at each lock request it took the lock's remaining time from a surviving
-replica, whose clock was running. It now does so only with a quorum (`LockDeadlineTest.countsNoTimeWithoutQuorumThatOnlySurvivorHasObserved`).
+`LockDeadline` noticed it only because a lock request sampled a surviving replica, whose clock was running. A change that ignored such samples made the seed pass.
+The independent review found it looser than P4, so it was reverted, and the seed still fails.

@@ -15,7 +15,6 @@ import io.twinsite.simulation.check.Invariants;
 import io.twinsite.simulation.cluster.GroupId;
 import io.twinsite.simulation.cluster.Replica;
 import io.twinsite.simulation.cluster.SimulatedCluster;
-import io.twinsite.simulation.cluster.SimulatedNode;
 import io.twinsite.simulation.workload.Operation;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -91,29 +90,6 @@ class LockDeadlineTest {
         acquireLock();
 
         assertViolationAfter(30, LATE_WRITE_MESSAGE);
-    }
-
-    @Test
-    void countsNoTimeWithoutQuorumThatOnlySurvivorHasObserved() {
-        acquireLock();
-        insertQueueEntry();
-        advanceCheckerTime(0);
-        scenario.cutLink();
-        var survivor = getLeader().node();
-        var nodes = cluster.getNodes(Site.EAST);
-        nodes.stream().filter(node -> node != survivor).forEach(SimulatedNode::cutPower);
-        cluster.getScheduler().runFor(Duration.ofSeconds(15));
-        invariants.onRequestSent(Site.EAST, lock);
-        failLockRequest(ErrorCode.OVERLOADED);
-        survivor.cutPower();
-        nodes.forEach(SimulatedNode::startProcess);
-        scenario.waitUntil(() -> cluster.findLeader(group).isPresent());
-        insertQueueEntry();
-
-        long remainingSeconds = getLeader().getQueries().getLockStatus(KEY).remainingMillis() / 1000;
-
-        assertThat(remainingSeconds).isGreaterThan(15);
-        assertViolationAfter(remainingSeconds + 10, LATE_WRITE_MESSAGE);
     }
 
     @Test

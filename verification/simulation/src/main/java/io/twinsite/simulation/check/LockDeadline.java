@@ -246,19 +246,13 @@ final class LockDeadline implements Invariant {
     private void recordEntries(Replica replica, List<QueueEntry> entries) {
         var timeouts = getEntryTimeouts(replica.group());
         var statuses = new HashMap<Key, LockStatus>();
-        boolean hasQuorum = cluster.findLeader(replica.group())
-                .filter(LockDeadline::hasQuorum)
-                .isPresent();
         for (QueueEntry entry : entries) {
-            var timeout = timeouts.computeIfAbsent(
-                    entry,
-                    _ -> new EntryTimeout(List.copyOf(
-                            getPendingLocks(replica.group().site(), entry.key()).values())));
-            var status = statuses.computeIfAbsent(entry.key(), replica.getQueries()::getLockStatus);
-            // A surviving replica's clock runs without a quorum, so the lock's remaining time would count that time.
-            if (hasQuorum || !status.locked() || !timeout.hasObservedLock) {
-                timeout.recordStatus(status);
-            }
+            timeouts.computeIfAbsent(
+                            entry,
+                            _ -> new EntryTimeout(
+                                    List.copyOf(getPendingLocks(replica.group().site(), entry.key())
+                                            .values())))
+                    .recordStatus(statuses.computeIfAbsent(entry.key(), replica.getQueries()::getLockStatus));
         }
     }
 
