@@ -129,6 +129,7 @@ To learn the design, start with [version metadata](version-metadata.md), [consen
 ### Earlier releases
 
 - [Measurements from 0.2.0 to the development builds of 0.4.0](performance-0.2-to-0.4.md)
+- [The comparisons for release 0.4.0](release-0.4.0-comparisons.md)
 - [Where the time goes at full size, release 0.3.0](full-size-0.3.0.md)
 - [Release 0.3.0 beside the measured limit and two peers](limit-0.3.0.md)
 - [Scaling on separate machines](scaling.md)
