@@ -54,8 +54,9 @@ An earlier run stopped before its checks, because the script cut the power befor
 
 ## Findings
 
-1. **`migrate` can silently skip a write.** After a safe switch it dates copies by their sequence numbers, which a rollback of the source reuses. A key was written 200 times,
+1. **`migrate` silently skipped a write; fixed in ff23615c.** After a safe switch it dated copies by their sequence numbers, which a rollback of the source reuses. A key was written 200 times,
    and the source was restored from a disk copy. With `--accept-rollbacks`, the key's next write was skipped, and the command reported `safe to switch`. `CopiedOffsetsTest` has the case.
+   With the fix, the same steps on real processes copied that write, and kept the applications' writes and deletes.
 2. **The Node.js audit omitted a step of the runbook.** It waited for the end of `writes_salvaged` without moving the readable copies away. It now deletes them, in the two scenarios with `cluster recover` only.
 3. **Unexplained: at least three writes were missing from the other site's feed,** without a conflict record and with the verdict `applied`. They were made during a one-way cut, 8 s before that site lost power.
    For the two that were traced, it held a lower version until a later write of the same origin arrived, as after [elision](../docs/replication-rules.md#9-backlogs-too-large-for-the-link). But the backlog was small and about 20 s old,
@@ -66,7 +67,7 @@ An earlier run stopped before its checks, because the script cut the power befor
 
 | Checker | Judgement |
 |---|---|
-| `LockDeadline` reads no lock time without a quorum | Looser, and looser than P4: it pauses a lock's own time during an outage, whatever the cause. The seed that prompted it was a real instance of a [known issue](bugs/lock-extended-by-power-loss.md). Only `SiteOutageTest` and `LockExpiryTest` now bound that extension |
+| `LockDeadline` read no lock time without a quorum; reverted in 3a5325a7 | Looser: it accepted any extension of a lock by an outage. The seed that prompted it was a real instance of a [known issue](bugs/lock-extended-by-power-loss.md). The restored checker detects one only if a lock request samples a surviving replica |
 | `bench` times a deferred local write by its node's reports | Looser: a request that is read late, or a response that is sent late, passes. The audits and the recorder use the client's clock |
 | `PlannedHandovers` accepts an unready node after a pause by large frames | Looser, only for readiness and only under the simulator's slowdown |
 | `Linearizability` compares a purge floor's refusal with the purges | Stricter |
