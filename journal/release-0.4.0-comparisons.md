@@ -75,3 +75,12 @@ On a busy machine with 633,000 documents, it read 0.021 pages per put with its i
 
 No pair of commits isolates collections, expiry, DCP and migration. In one saturated uniform profile on a busy machine, 160 of 10,880 CPU samples had a frame named for one of them:
 66 for expiry, 94 for collections, and none for the others. That omits their branches and fields in shared methods.
+
+## Same keys
+
+`benchmarks/scenarios.sh same-keys --warmup 10s --duration 10s`, one run each, before and after ac2a22f3. **Both miss P5's limits.** The second run's host was contended, and its history check passed.
+
+| | Refusals | Longest write, s | CPU against separate keys | Refusals with separate keys |
+|---|--:|--:|--:|--:|
+| 22c51b26, seed 1405481940 | 27,078 | 2.8 | 207% | 0 |
+| 3a5325a7, seed 1548616900 | 24,733 | 3.3 | 160% | 1,943 |
