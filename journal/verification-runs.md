@@ -47,6 +47,17 @@ missed P4, with delays of up to 32 s; a site took 32 to 38 s from its power loss
 
 ## Simulator seeds
 
+### Release 0.4.0
+
+| First seed | Seeds | Commit | Failed |
+|---|--:|---|---|
+| 46000000 | 22,000 | 5550bbd5 | 46007488 and 46014968: [a large entry pauses slowed followers](bugs/large-entry-paused-slow-followers.md). The checker now accepts that |
+| 47000000 | 4,000 | 3b275abf | 47003772: [reboots without a majority extend a lock](bugs/lock-extended-by-power-loss.md) |
+| 48000000 | 23,000 | 31a85352 | 48012976: [a version is reissued within one clock reading](bugs/versions-reused-after-restore.md). 48014616 and 48018543 have the statuses of `DamagedFirstEntryTest` |
+| 49000000 | 21,000 | 3a5325a7 | 49015741 is like 48012976. **Five are undiagnosed,** and in the [known issues](../docs/known-issues.md#without-a-test): 49008108, 49008768, 49004593, 49002428 and 49019708 |
+
+A run with `--newer-disk` found that a forked disk whose log had lost its end rejoined, so that replicas differed (47000468; fixed in bc899280).
+
 ### Release 0.3.0 and earlier
 
 These kinds of seed failed, each about once in 5,000 or less:

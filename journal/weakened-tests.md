@@ -150,6 +150,7 @@ A model that wrote none of the changes read the whole difference from release 0.
 | `removed_node_before_upgrade.py` | It needed two releases in one site. `RemovedNodeSalvageIT` checks the same salvage on one release |
 | `transfer` exempts the partitions that cannot commit a write while their source is down | P4 counts from the majority's return. Their number is bounded, and the exemption ends before the source's log replay |
 | `WinnerContentTest` flushes the engine before the last copies of large winners | The stream now waits for that flush by design. All 32 records are still required, and a new case requires them without a flush behind locks |
+| `LeaderDirectoryTest`'s expected failure for two delayed claims passes | It described cluster version 1. It now exchanges epochs as the product does, and keeps its assertion |
 | `RangeDeletionTest` waits for each range's own compaction | It has the same bounds, and now also applies one to the first range |
 | `FullDiskTest` stores twice as much before its sparse deletes | The garbage is still a third. In the smaller case it could be less than the margin at which writes resume, so a correct node failed |
 | `RocksDamageIT` kills a node only while all its files have parity | It hides no bug. The test always required that, but checked it too early. A table gets [its parity](../docs/storage.md#parity) after it is written, or after the next start. Damage in between costs one more repair, which the test's files without parity exercise |
